@@ -64,3 +64,43 @@ or if that `welcome` lay unread for as long.
 And a step of the cluster's clock expired joins that were made long after it. A `clock` now also comes before each `again`, so only a step after the join, or in the quarter of `session_timeout` before it, still does that. Both have a case in `resuming.script`.
 
 **Setting the cluster's clock then closed young joins,** as found by a tester of the fix, a model; tried-sessions-3. That is mended unless the clock steps after the join, or within 30 s before it. The tester's case wasn't rerun.
+
+## Clients are told a clock without steps
+
+**The rest of tried-sessions-3.** Sessions age by the monotonic clocks, so a step of the cluster's clock makes no actor forget a join. But the libraries took the step for a sleep.
+
+**Fix.** Each node keeps a *steady time*, which runs by its monotonic clock and follows the latest in its neighbours' pongs. It begins as the cluster's time if no neighbour has one. The frame `clock` now tells that, so no library has changed for it.
+
+**Tests.** `a_young_join_outlasts_a_reconnect_though_the_clusters_clock_is_set_forward`. The simulator's devices can now sleep unnoticed, so the fix of the date has a story and a mutant too.
+`known_issue_an_old_librarys_join_is_not_admitted_again_after_a_hidden_sleep` shows what is left. No node can mend that: it has forgotten the session, and the join says that it is young.
+
+**Cost.** Nine bytes in a pong. After a stop of all nodes the steady time begins anew, so a join that is in doubt across that stop also counts the earlier steps.
+
+## A clock that was read late counted twice
+
+**Found by** the tester of callers, a model; callers-2. The `clock` before each `again` caused it.
+
+**How it showed.** A C# game joined, and didn't poll for 65 s. Its node died meanwhile, and its join expired at an age of 130 s.
+
+**The cause.** A library dated each `clock` by when it read it. The cluster's seemed to have lost 65 s, and to gain them at the next `welcome`. A sleep that the date had shown counted twice in the same way.
+
+**Fix.** In all three libraries, a `clock` lowers what is known of the cluster's only by what its wait can't explain. That of a `welcome` has waited since the `hello` at most, and any other may have waited for ever.
+What the date has shown is kept until a `clock` has shown it too.
+
+**What was turned down.** Never to lower it. A cluster that has stood still for an hour would then hide an hour of later sleep.
+
+**Tests.** Two cases in `resuming.script`: `a clock that is read late does not make its delay count twice`, and `a cluster's clock that has stood still hides no later sleep`.
+
+## A sleep before a join counted against it
+
+**Found by** the same tester; callers-3. The fix of a date that was put ahead caused it.
+
+**How it showed.** A phone slept for 125 s, and its game joined a room as it woke. The join expired at an age of 0.4 s.
+
+**The cause.** A new join made the libraries forget the sleep that the date had shown, so the next `clock` added it again, behind the join.
+
+**Fix.** They forget it only if the `clock` of a `welcome` shows that the date has gained 10 s more than the cluster, and so was put ahead.
+
+**Test.** `a sleep before a join is no part of its age`, in `resuming.script`. The case of the date that was put ahead is unchanged.
+
+**What is left.** A date that is put ahead before a join, and put right in a sleep within that join's round trip, hides the sleep if that lasts as long as the step, or up to two minutes longer. No clock tells this from a sleep before the join.

@@ -45,3 +45,5 @@ And a member that is asked for a missing client is waited for as long as it says
 **What is left.** A node from which nothing at all gets through, and which isn't declared dead, can't be told from one that lacks the client. Nor can one whose link drops the same attach for minutes while echoes pass.
 
 **Cost.** Two small messages for each call, at most. Sessions expire later by the lag, and a client that is lost in a drain is reported only once late mail has come.
+
+The test of that is `known_issue_a_client_is_not_away_whose_new_node_is_cut_off_for_over_the_session_timeout`. To wait without an end would keep the seat of each client that is really gone, for as long as any one member is cut off.

@@ -42,3 +42,18 @@ No actor waits, and a player's own messages are still held by all that is kept f
 **What is left.** An actor keeps three times its limit at most, and a node an eighth of its memory. Beyond those the furthest behind is closed, whoever was slow. A node whose mail is quick while only its clients' threads are starved isn't late.
 
 **Cost.** An actor can retain 192 MiB where it retained 64, also for a client that doesn't read, if its node happens to be late. Two small messages in a tick between such nodes.
+
+## The actor's own node stood still
+
+**Found by** the tester of the fixes of sessions, a model.
+
+**How it showed.** A node was stopped for 8 s while broadcasts waited for its rooms. They then ran at once, and all readers were closed.
+
+**Fix.** It is the same rule. After a standstill of over a second, a node takes every holder for late, itself too, for as long again.
+
+**Test.** `a_reader_is_not_closed_for_what_has_waited_while_its_actors_node_stood_still`.
+
+**What is left, and why.** The limit of three times `retention_bytes` (`known_issue_a_reader_outlasts_a_node_that_is_late_by_many_times_what_its_actor_retains`). Beyond some limit an actor must either wait or drop.
+To wait would let one late node stop every room in which it has a listener, for all their other players. A spill to disk only moves the limit, and would have to move with the actor.
+
+**Cost.** After a standstill, a client that doesn't read is closed later too.

@@ -27,4 +27,4 @@ so that the calls which wait at one halted actor would stop all payments. Two ot
 - To count a running call at the size of the desk's largest answer so far. The first wave has no answer yet, and that is the attack.
 - To drop the answers beyond the limit, and give their repeats 504. That trades a bounded excess, or a backend's parked answers, for a lost answer.
 
-The test is `known_issue_a_desk_has_room_for_the_answers_of_all_calls_that_it_lets_run`.
+For a backend, the test is `known_issue_a_desk_has_room_for_the_answers_of_all_calls_that_it_lets_run`.

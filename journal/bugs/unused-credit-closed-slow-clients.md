@@ -16,3 +16,17 @@ Only the pieces of an unfinished message really take memory. They move to a pool
 **Cost.** 8 MiB more at a node. A library whose credit was taken back can be left unread for a while.
 
 **The other reconnects are still untraced.** One small run each of `starved.toml` (3,000 clients, 0.114 cores for 35 s) and `sick-node.toml` (2,000 clients, 5 nodes) had none. Neither was run without the fix, so they don't show that it helps.
+
+## Slow uploads wait
+
+**How it showed.** Sixty players who each sent 500 KB at 16 KB a second filled those 8 MiB, and the next piece closed its sender.
+
+**Fix.** Such a client is left unread, and stands in line for its credit again. Half-sent messages can't wait for each other so, since credit is room for a whole message.
+And credit isn't taken back if its pieces find no other room, so those who want some wait.
+
+**What is left.** Such a holder is closed if it sends under 8 KiB a second. Without any floor, forty accounts that stall would hold all large messages of a node for good. Its pieces can't be dropped
+instead, since no frame has a library send a message again on the same connection.
+
+**Test.** `slow_uploads_wait_for_room_and_are_not_closed`.
+
+**Cost.** Once the 8 MiB are full, an account can hold credit for 1 MiB for 128 s, where it could for 32.

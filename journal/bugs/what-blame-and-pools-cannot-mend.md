@@ -26,3 +26,7 @@ With a cap by the clock, a starved node would quarantine honest turns and bar th
 [clients of busy nodes reconnected](../bugs.md), which is worse than a late room. A control group of the node's own has neither fault. The test is `…a_worker_gets_as_much_of_a_core`.
 
 **Tiny pools make a player wait** (known-51). This was not traced again, and has no test.
+
+**Dozens of accounts hold up large messages** (known-36). The proposal was to keep a share for players who hold nothing. Each pool has that by now: half of the input's, the reserve of the output's, and permits by turns.
+But each new account holds nothing, so dozens of them take that share too, and an honest message can't be told from one that will stall before it has come. What bounds the wait is the least rate, and a higher one closes
+honest players on narrow lines. The tests are `…a_large_delivery_waits` and `…accounts_with_a_slow_actor`.

@@ -80,7 +80,9 @@ pub(super) fn revoked() -> Failure {
 }
 
 pub(super) fn shut_out() -> Failure {
-    Failure::new(Code::Denied, "the client was banned, or the key of its token was revoked")
+    let reason = "the client was banned, or the key of its token was revoked, \
+                  or it came back with a token that doesn't cover this actor";
+    Failure::new(Code::Denied, reason)
 }
 
 pub(super) fn outdated_claims() -> Failure {

@@ -20,6 +20,7 @@ use super::views::Author;
 use super::{Actor, Report, Terms, Used};
 use crate::api::access::SubjectId;
 use crate::api::actors::{ParkedAction, ParkedOrder};
+use crate::api::calls::DESK;
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Client, Output, Turn, check_size};
 use crate::api::tuning::credit::{DELIVERIES_PER_VISIT, PRICE_OF_OPENING};
@@ -79,22 +80,28 @@ impl Run<'_, '_, '_> {
     fn charge(&mut self, player: SubjectId, used: Used) {
         match self.report.players.last_mut() {
             Some((last, sum)) if player == *last => {
-                *sum =
-                    Used { messages: sum.messages + used.messages, bytes: sum.bytes + used.bytes };
+                sum.messages += used.messages;
+                sum.bytes += used.bytes;
+                sum.answer_bytes += used.answer_bytes;
             }
             _ => self.report.players.push((player, used)),
         }
     }
 }
 
-/// The player whose rates an input counts against, and with what. A message has its `payer`.
+/// The player whose rates an input counts against, and with what besides its answer. A message has its `payer`.
 fn price_of(input: &Input, payer: Option<SubjectId>) -> Option<(SubjectId, Used)> {
     match input {
         Input::Send { message, .. } => {
-            Some((payer?, Used { messages: 1, bytes: message.body.len() as u64 }))
+            Some((payer?, Used { messages: 1, bytes: message.body.len() as u64, answer_bytes: 0 }))
+        }
+        // A call has paid for itself at its desk.
+        Input::Letter(it) if it.from.kind() == DESK && it.instigator.player().is_some() => {
+            Some((payer?, Used::default()))
         }
         Input::Join { client, .. } if !client.backend => {
-            Some((SubjectId::of(&client.subject), Used { messages: PRICE_OF_OPENING, bytes: 0 }))
+            let used = Used { messages: PRICE_OF_OPENING, ..Used::default() };
+            Some((SubjectId::of(&client.subject), used))
         }
         _ => None,
     }
@@ -266,7 +273,13 @@ impl Actor {
             payer.into_iter().for_each(|it| fan_out.charge(&setup.tuning, it, deliveries, run.now));
         }
         run.report.handlers += 1;
-        price.into_iter().for_each(|(player, used)| run.charge(player, used));
+        if let Some((player, used)) = price {
+            let answer = result.as_ref().ok().and_then(|it| it.answer.as_ref());
+            run.charge(
+                player,
+                Used { answer_bytes: answer.map_or(0, |it| it.len() as u64), ..used },
+            );
+        }
         let needs_undo = result.is_err() && !is_untouched;
         Some(Ran { turn: TurnRecord { time, seed, input, result }, needs_undo })
     }

@@ -39,6 +39,8 @@ pub(crate) struct Times {
     pub(crate) wall: WallTime,
     /// The cluster's time, if the node knows it.
     pub(crate) cluster: Option<WallTime>,
+    /// The same [without its steps](Clock::steady_time).
+    pub(crate) steady: Option<WallTime>,
     pub(crate) is_settled: bool,
     /// How many machines have a say in a large step.
     pub(crate) electorate: usize,
@@ -83,6 +85,9 @@ pub(crate) struct Clock {
     is_settled: bool,
     /// The latest time that a peer or an actor has shown in this pass.
     witnessed: Option<WallTime>,
+    /// The [steady time](Self::steady_time), and the latest that a peer has shown in this pass.
+    steady: Option<WallTime>,
+    witnessed_steady: Option<WallTime>,
 }
 
 /// Whose clocks are far ahead of the cluster's time.
@@ -122,12 +127,19 @@ impl Clock {
             time: None,
             is_settled: false,
             witnessed: None,
+            steady: None,
+            witnessed_steady: None,
         }
     }
 
     /// The cluster's time. It is 1970 until it is known, so no timer is due.
     pub(crate) fn time(&self) -> WallTime {
         self.time.unwrap_or_default()
+    }
+
+    /// What the cluster's time would be without its steps. Sessions age by this, so clients count their sleeps by it.
+    pub(crate) fn steady_time(&self) -> Option<WallTime> {
+        self.steady.max(self.witnessed_steady)
     }
 
     /// For a clock that only repeats another.
@@ -194,7 +206,8 @@ impl Clock {
 
     pub(crate) fn for_a_peer(&self) -> Times {
         let Self { time: cluster, is_settled, .. } = *self;
-        Times { wall: self.own.wall, cluster, is_settled, electorate: self.voters() }
+        let steady = self.steady_time();
+        Times { wall: self.own.wall, cluster, steady, is_settled, electorate: self.voters() }
     }
 
     /// What an operator should know of the clocks.
@@ -266,6 +279,7 @@ impl Clock {
             _ => passed / SLEW,
         };
         self.time = self.time.map(|time| time + (passed - left_out - slew));
+        self.steady = self.steady.map(|time| time + passed);
     }
 
     /// NTP speeds up the monotonic clock of a machine that it corrects, which must not drive the cluster's on.
@@ -333,6 +347,7 @@ impl Clock {
         if self.time.is_some() {
             self.time = self.time.max(self.witnessed.take());
         }
+        self.steady = self.steady.max(self.witnessed_steady.take()).or(self.time);
         now
     }
 
@@ -340,9 +355,10 @@ impl Clock {
     pub(crate) fn hear(
         &mut self,
         peer: NodeId,
-        Times { wall, cluster, is_settled, electorate }: Times,
+        Times { wall, cluster, steady, is_settled, electorate }: Times,
         asked: Instant,
     ) {
+        self.witnessed_steady = self.witnessed_steady.max(steady);
         cluster.into_iter().for_each(|time| self.witness(time));
         if self.time.is_none() {
             self.electorate.hear(electorate);
@@ -442,7 +458,13 @@ mod tests {
     }
 
     fn of_a_new_node(wall: u64) -> Times {
-        Times { wall: WallTime(wall), cluster: None, is_settled: false, electorate: 0 }
+        Times {
+            wall: WallTime(wall),
+            cluster: None,
+            steady: None,
+            is_settled: false,
+            electorate: 0,
+        }
     }
 
     /// The clock of a node whose own said `own` as it pinged its neighbours. Their pongs `took` so long.

@@ -3,7 +3,7 @@
 //! Only what is new is refused. A socket that moves here and a channel that is resumed are taken
 //! whatever the limits say, so that no limit can hold up a drain or cost a message.
 
-use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
+use decant_wire::{Address, Binding, Channel, ClientFrame, Code, DoorFrame, Failure};
 
 use super::expiry::Standing;
 use super::flight::Flight;
@@ -11,6 +11,7 @@ use super::recall::Recall;
 use super::{Connection, Gateway, send};
 use crate::api::access::{Refused, SubjectId};
 use crate::api::operator::Notice;
+use crate::api::tuning::credit::PRICE_OF_OPENING;
 use crate::api::tuning::gateway::{BACKEND_CHANNELS, PLAYER_CHANNELS, PLAYER_JOINS, TRIAL};
 use crate::context::Context;
 use crate::ids::ConnectionId;
@@ -86,7 +87,7 @@ impl Gateway {
                 || connection.standing != Standing::Admitted);
         let verdict =
             if connection.grant.covers(actor) && connection.recall != Some(Recall::Stranger) {
-                check_room(cx, connection)
+                check_room(cx, connection, binding.is_some())
             } else {
                 Err(not_covered(cx, actor))
             };
@@ -97,7 +98,8 @@ impl Gateway {
             Some(_) => Ok(()),
         });
         let Err(mut why) = verdict else { return true };
-        if binding.is_some() {
+        if let Some(binding) = binding {
+            self.dismiss_if_not_covered(cx, id, (channel, actor), binding);
             // Messages after `ack` may have run over the old connection. This is the only error
             // code that tells the client so.
             why.code = Code::Expired;
@@ -106,6 +108,25 @@ impl Gateway {
         }
         send(cx, id, DoorFrame::Closed { channel, ack, why });
         false
+    }
+
+    /// Ends a session whose client has come back with a token that no longer covers it. Its actor would keep its seat
+    /// until it expired. Anybody can make up such a resume, so it costs as much as any.
+    fn dismiss_if_not_covered(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        (channel, actor): (Channel, &Address),
+        binding: Binding,
+    ) {
+        let connection = &self.connections[&id];
+        if !connection.grant.covers(actor)
+            && !connection.grant.has_expired(cx.now.wall)
+            && connection.pay_at_once(cx, &mut self.shared.credit, PRICE_OF_OPENING)
+        {
+            let session = (connection.session.with_channel(channel), binding);
+            self.farewells.add_not_covered(cx, cx.view.id_of(actor), session, connection.epoch);
+        }
     }
 
     /// Gives the connection's joins that wait for a renewal the time of a trial.
@@ -178,13 +199,14 @@ impl Gateway {
     }
 }
 
-/// Whether a connection may have one more channel.
-fn check_room(cx: &mut Context, of: &Connection) -> Result<(), Failure> {
+/// Whether a connection may have one more channel. Joins that were made under an earlier token come before its
+/// resumes, and may have taken all places.
+fn check_room(cx: &mut Context, of: &Connection, is_resume: bool) -> Result<(), Failure> {
     if of.standing == Standing::AwaitsVerdict {
         return Err(expired(cx));
     }
     let most = if of.grant.backend { BACKEND_CHANNELS } else { PLAYER_CHANNELS };
-    if of.channels.len() >= most {
+    if of.channels.len() >= if is_resume { 2 * most } else { most } {
         let reason = format!("at most {most} channels may be open");
         return Err(refusal(cx, Refused::Sessions, Code::TooLarge, reason));
     }

@@ -43,6 +43,27 @@ impl Farewells {
         self.take_leave(cx, connection, true);
     }
 
+    /// The same for one session, which a connection with this epoch may not resume.
+    pub(super) fn add_not_covered(
+        &mut self,
+        cx: &mut Context,
+        actor: ActorId,
+        (session, binding): (SessionId, Binding),
+        epoch: Epoch,
+    ) {
+        let mut farewell = Farewell {
+            actor,
+            binding: Some(binding),
+            last_copy: None,
+            news: SessionMail::Dismiss { epoch, is_denied: true },
+            silent_ticks: None,
+            send_at: cx.now.instant,
+            forget_at: cx.after(cx.config.session_timeout),
+        };
+        farewell.send(cx, session);
+        self.0.insert(session, farewell);
+    }
+
     /// Prepares those of an exported connection, in case the node dies that it has gone to.
     pub(crate) fn keep_for(&mut self, cx: &Context, exported: &[u8]) {
         if let Some(connection) = super::unpack(cx, exported) {

@@ -6,7 +6,8 @@
 //! [TCP's back-pressure](super::overflow).
 //!
 //! Credit that is hardly used while others wait is *taken back*. Its client isn't told, and what it still sends
-//! on that credit counts as sent without.
+//! on that credit counts as sent without. The pieces of an unfinished message move to the pool of slow uploads. If that
+//! has no room for a further piece, the client is left unread, and waits for its credit again.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use super::{Connection, Gateway, Shared, send};
 use crate::api::access::{Rate, Refused};
 use crate::api::operator::Notice;
 use crate::api::tuning::credit::{
-    LEAST_RATE, PRICE_OF_OPENING, SUBJECTS_TO_FILL_POOL, WANTS_PER_LOOK,
+    CRAWLING_RATE, LEAST_RATE, PRICE_OF_OPENING, SUBJECTS_TO_FILL_POOL, WANTS_PER_LOOK,
 };
 use crate::context::Context;
 use crate::ids::ConnectionId;
@@ -45,7 +46,7 @@ pub(super) struct Input {
     /// The credit that its channels have yet to use.
     granted: usize,
     /// Whether the pool has no room for that any more.
-    is_taken_back: bool,
+    pub(super) is_taken_back: bool,
     /// Whether some has ever lapsed, so that pieces may come without any.
     has_lapsed: bool,
     pieces: Pieces,
@@ -57,9 +58,9 @@ pub(super) struct Input {
     /// Whether one of them waits for the pool, and not for its own earlier messages.
     #[serde(skip)]
     waits_for_the_pool: bool,
-    /// Until when the client has used its credit at the least rate.
+    /// Until when the client has used its credit at the least rate, and at the crawling one.
     #[serde(skip)]
-    pub(super) sent_until: Instant,
+    sent_until: [Instant; 2],
     /// The channels that have something to send that isn't paid for.
     #[serde(skip)]
     pub(super) to_pay: VecDeque<Channel>,
@@ -111,21 +112,27 @@ impl Input {
         if self.is_taken_back { 0 } else { self.granted }
     }
 
-    /// Finds room for the pieces that no credit covers any more.
-    fn draw_for_pieces(&mut self, cx: &mut Context, credit: &mut Credit) -> Result<(), Failure> {
-        let room = self.drawn_slowly + credit.slow_uploads.free(pool_bytes(cx) / 2);
-        let bytes = self.uncovered_pieces();
-        if bytes > room {
-            let reason =
-                "this client sends a large message slowly, and its node has no room for more input";
-            return Err(refusal(cx, Refused::Stalled, Code::Unavailable, reason));
-        }
-        credit.slow_uploads.draw(&mut self.drawn_slowly, bytes);
-        Ok(())
+    fn room_as_slow_upload(&self, cx: &Context, credit: &Credit) -> usize {
+        self.drawn_slowly + credit.slow_uploads.free(pool_bytes(cx) / 2)
     }
 
+    fn pieces_beyond_window(&self) -> usize {
+        self.pieces.len().saturating_sub(self.window)
+    }
+
+    /// The pieces that no credit covers any more.
     fn uncovered_pieces(&self) -> usize {
-        if self.is_taken_back { self.pieces.len().saturating_sub(self.window) } else { 0 }
+        if self.is_taken_back { self.pieces_beyond_window() } else { 0 }
+    }
+
+    /// Whether some of those have found no room among the slow uploads.
+    pub(super) fn waits_for_its_credit(&self) -> bool {
+        self.uncovered_pieces() > self.drawn_slowly
+    }
+
+    /// Its client's pace counts from now.
+    pub(super) fn begin_timing(&mut self, cx: &Context) {
+        self.sent_until = [cx.now.instant; 2];
     }
 
     /// Ends a want or a credit, if all its messages are among those `upto` this one, which needn't come.
@@ -146,14 +153,13 @@ impl Input {
 
     /// Whether its client is far behind the least rate in using its credit.
     pub(super) fn is_stalled(&self, cx: &Context) -> bool {
-        self.reserved() > 0 && cx.is_past(self.sent_until + cx.config.tuning.credit.longest_stall)
+        self.reserved() > 0 && is_far_behind(cx, self.sent_until[0])
     }
 
     /// Returns a frame as it is, unless it is a piece. For the last piece it returns the whole frame.
     pub(super) fn gather(
         &mut self,
-        cx: &mut Context,
-        credit: &mut Credit,
+        cx: &Context,
         frame: ClientFrame,
     ) -> Result<Option<ClientFrame>, Failure> {
         if self.granted > 0 {
@@ -162,8 +168,10 @@ impl Input {
                 ClientFrame::Send { message, .. } => message.cost(),
                 _ => 0,
             };
-            let earned = Duration::from_micros(bytes as u64 * 1_000_000 / LEAST_RATE);
-            self.sent_until = cx.now.instant.min(self.sent_until + earned);
+            for (until, rate) in self.sent_until.iter_mut().zip([LEAST_RATE, CRAWLING_RATE]) {
+                let earned = Duration::from_micros(bytes as u64 * 1_000_000 / rate);
+                *until = cx.now.instant.min(*until + earned);
+            }
         }
         let ClientFrame::Piece { last, bytes } = frame else { return Ok(Some(frame)) };
         self.pieces.add(&bytes)?;
@@ -171,8 +179,7 @@ impl Input {
             let reason = "these pieces need `credit`; ask for it with `want`";
             return Err(Failure::new(Code::Malformed, reason));
         }
-        let whole = if last { self.pieces.finish()? } else { None };
-        self.draw_for_pieces(cx, credit).map(|()| whole)
+        if last { self.pieces.finish() } else { Ok(None) }
     }
 
     pub(super) fn close(&mut self, credit: &mut Credit) {
@@ -182,6 +189,10 @@ impl Input {
         credit.expected_input.draw(&mut self.expected, 0);
         credit.input_of.count(&mut self.counted, None);
     }
+}
+
+fn is_far_behind(cx: &Context, sent_until: Instant) -> bool {
+    cx.is_past(sent_until + cx.config.tuning.credit.longest_stall)
 }
 
 impl Connection {
@@ -243,6 +254,14 @@ impl Connection {
         self.pay_for_input(cx, id, shared);
         self.input.pieces.skip_if_over(self.input.window + self.input.granted);
         self.draw_input(cx, &mut shared.credit);
+        if self.input.waits_for_its_credit()
+            && !self.is_crowded_out(cx, &shared.credit)
+            && self.has_its_turn(cx, &mut shared.credit, self.input.granted)
+        {
+            (self.input.is_taken_back, self.input.waits_since) = (false, cx.now.instant);
+            self.input.begin_timing(cx);
+            self.draw_input(cx, &mut shared.credit);
+        }
         // A backend may have thousands, so each call looks at a few.
         self.input.waits_for_the_pool = self.input.wanting.len() > WANTS_PER_LOOK;
         for _ in 0..self.input.wanting.len().min(WANTS_PER_LOOK) {
@@ -265,9 +284,22 @@ impl Connection {
     ) -> bool {
         let Some(state) = self.channels.get(&channel) else { return true };
         let Upload::Wanted { upto, bytes } = state.upload else { return true };
-        if !self.may_want(cx, credit, state) {
+        if !self.may_want(cx, credit, state) || !self.has_its_turn(cx, credit, bytes) {
             return false;
         }
+        self.channels.entry(channel).and_modify(|it| it.upload = Upload::Granted { upto, bytes });
+        let input = &mut self.input;
+        if input.granted == 0 {
+            input.begin_timing(cx);
+        }
+        (input.granted, input.waits_since) = (input.granted + bytes, cx.now.instant);
+        self.draw_input(cx, credit);
+        send(cx, id, DoorFrame::Credit { channel, upto });
+        true
+    }
+
+    /// Whether the pool grants it so many bytes now. If not, larger wants wait behind this one.
+    fn has_its_turn(&self, cx: &Context, credit: &mut Credit, bytes: usize) -> bool {
         // The emptier the pool, the smaller the wants that it grants. So large ones hold up no smaller ones.
         let (size, parts) =
             (2 * pool_bytes(cx), if self.grant.backend { 1 } else { SUBJECTS_TO_FILL_POOL });
@@ -278,17 +310,8 @@ impl Connection {
         };
         if waits {
             credit.least_refused = credit.least_refused.into_iter().chain([bytes * parts]).min();
-            return false;
         }
-        self.channels.entry(channel).and_modify(|it| it.upload = Upload::Granted { upto, bytes });
-        let input = &mut self.input;
-        if input.granted == 0 {
-            input.sent_until = cx.now.instant;
-        }
-        (input.granted, input.waits_since) = (input.granted + bytes, cx.now.instant);
-        self.draw_input(cx, credit);
-        send(cx, id, DoorFrame::Credit { channel, upto });
-        true
+        !waits
     }
 
     /// A backlog stays at its client, whether that is over a rate or its actor is slow. Half of the pool is for
@@ -306,14 +329,16 @@ impl Connection {
 
     fn draw_input(&mut self, cx: &Context, credit: &mut Credit) {
         self.input.is_taken_back &= self.input.granted > 0;
-        let Input { window, in_window, on_credit, drawn_slowly, .. } = self.input;
+        let Input { window, in_window, on_credit, .. } = self.input;
         let (granted, pieces) = (self.input.reserved(), self.input.uncovered_pieces());
+        let slowly = pieces.min(self.input.room_as_slow_upload(cx, credit));
         let own = window.max(cx.config.tuning.credit.allowance_bytes);
-        let bytes = in_window.saturating_sub(own) + on_credit + granted + self.input.overflow.len();
+        let unplanned = self.input.overflow.len() + pieces - slowly;
+        let bytes = in_window.saturating_sub(own) + on_credit + granted + unplanned;
         let (share, input) = (self.share(cx, bytes), &mut self.input);
         credit.input_of.count(&mut input.counted, share);
         credit.input.draw(&mut input.drawn, bytes);
-        credit.slow_uploads.draw(&mut input.drawn_slowly, pieces.min(drawn_slowly));
+        credit.slow_uploads.draw(&mut input.drawn_slowly, slowly);
         credit.input_on_credit.draw(&mut input.drawn_on_credit, on_credit + granted);
         let expected = window.min(cx.config.tuning.credit.input_window_bytes.0);
         credit
@@ -321,10 +346,10 @@ impl Connection {
             .draw(&mut input.expected, if in_window > window { expected } else { 0 });
     }
 
-    /// A probe costs a message, unless the subject has no credit. Then its client has to ask again.
-    pub(super) fn pay_for_probe(&self, cx: &Context, credit: &mut Credit) -> bool {
+    /// Pays so many messages for what can't wait, unless the subject has no credit.
+    pub(super) fn pay_at_once(&self, cx: &Context, credit: &mut Credit, price: u64) -> bool {
         let rate = Rate::per_second(cx.config.access.of(self.grant.backend).messages_per_second);
-        credit.messages.try_take(self.payer(cx), 1, rate, cx.now.instant)
+        credit.messages.try_take(self.payer(cx), price, rate, cx.now.instant)
     }
 
     /// Passes joins, resumes and messages on to their actors. The channels take turns.
@@ -359,7 +384,7 @@ impl Connection {
 
 impl Gateway {
     /// Takes back the credit that a connection keeps unused while others wait for it. A driver that has yet to read
-    /// it finds it `quiet_for` no time.
+    /// it finds it `quiet_for` no time. One whose pieces find no other room keeps its credit, unless it all but stands still.
     pub(super) fn judge_upload(&mut self, cx: &mut Context, id: ConnectionId, quiet_for: Duration) {
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.input.is_stalled(cx)
@@ -367,10 +392,15 @@ impl Gateway {
                 || self.shared.credit.holds_large_messages)
             && !quiet_for.is_zero()
         {
-            connection.input.is_taken_back = true;
-            match connection.input.draw_for_pieces(cx, &mut self.shared.credit) {
-                Ok(()) => connection.spend(cx, id, &mut self.shared),
-                Err(why) => self.fail(cx, id, why),
+            let input = &mut connection.input;
+            if input.pieces_beyond_window() <= input.room_as_slow_upload(cx, &self.shared.credit) {
+                (input.is_taken_back, input.waits_since) = (true, cx.now.instant);
+                connection.spend(cx, id, &mut self.shared);
+            } else if is_far_behind(cx, input.sent_until[1]) {
+                let reason = "this client has stalled in a large message, \
+                              and its node has no room for more input";
+                let why = refusal(cx, Refused::Stalled, Code::Unavailable, reason);
+                self.fail(cx, id, why);
             }
         }
     }

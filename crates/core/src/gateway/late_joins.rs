@@ -145,8 +145,11 @@ impl Connection {
     }
 
     pub(super) fn tell_the_time(&self, cx: &mut Context, id: ConnectionId) {
-        if self.wants_clock && cx.clock.is_set() {
-            let millis = cx.clock.time().since(WallTime(0)).as_millis() as u64;
+        if self.wants_clock
+            && cx.clock.is_set()
+            && let Some(time) = cx.clock.steady_time()
+        {
+            let millis = time.since(WallTime(0)).as_millis() as u64;
             send(cx, id, DoorFrame::Clock { millis });
         }
     }

@@ -190,7 +190,8 @@ impl Connection {
         self.input.owes_confirmations &= has_overflow || !self.is_within_its_window();
         let is_full =
             has_overflow || (!self.is_within_its_window() && self.is_out_of_room(cx, credit));
-        let pauses = is_full && !self.may_be_read_ahead(cx, credit);
+        let pauses =
+            self.input.waits_for_its_credit() || (is_full && !self.may_be_read_ahead(cx, credit));
         if self.input.paused_since.is_some() != pauses {
             self.input.paused_since = pauses.then_some(cx.now.instant);
             let action =
@@ -217,7 +218,7 @@ impl Connection {
     }
 
     /// Whether its subject's other connections have all that one player may have of the pool of input.
-    fn is_crowded_out(&self, cx: &Context, credit: &Credit) -> bool {
+    pub(super) fn is_crowded_out(&self, cx: &Context, credit: &Credit) -> bool {
         let most = pool_bytes(cx) / SUBJECTS_TO_FILL_POOL;
         !self.grant.backend && credit.input_of.beside(self.payer(cx), self.input.counted) > most
     }

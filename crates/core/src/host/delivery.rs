@@ -86,7 +86,11 @@ impl Host {
         // A sleeper has no open session, unless it was awake when it was stored.
         let is_in_vain = matches!(
             envelope.mail,
-            Mail::Session(.., SessionMail::Inquire(Expiry::Renewable | Expiry::Final))
+            Mail::Session(
+                ..,
+                SessionMail::Inquire(Expiry::Renewable | Expiry::Final)
+                    | SessionMail::Dismiss { is_denied: true, .. }
+            )
         ) && !self.storage.was_awake_when_stored(id);
         match &envelope.mail {
             // An actor that waits for one of these neither sleeps nor ends, so this mail is

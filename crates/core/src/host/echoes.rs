@@ -2,13 +2,15 @@
 //!
 //! A client must not answer for that. Its resume or its confirmations may be among the mail that waits, and so may its
 //! deliveries. So a node that says that it waits, or whose clients fall behind, is sent an *echo*, which goes both ways as mail.
+//!
+//! After this node has stood still itself, all that has waited for it is delivered at once. So every holder is late for as long again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::api::operator::Standing;
 use crate::api::tuning::actors::TIME_FOR_LATE_MAIL;
-use crate::api::tuning::mail::LATE_ECHO;
+use crate::api::tuning::mail::{LATE_ECHO, STANDSTILL};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::mail::resend;
@@ -19,6 +21,8 @@ use crate::time::Instant;
 pub(super) struct Echoes {
     nodes: BTreeMap<NodeId, Watched>,
     rounds: u64,
+    last_tick: Option<Instant>,
+    catching_up_until: Instant,
 }
 
 #[derive(Default)]
@@ -52,6 +56,10 @@ impl Echoes {
     }
 
     pub(super) fn tick(&mut self, cx: &mut Context) {
+        let gap = self.last_tick.replace(cx.now.instant).map(|it| cx.now.instant.since(it));
+        if let Some(gap) = gap.filter(|it| *it > STANDSTILL) {
+            self.catching_up_until = self.catching_up_until.max(cx.after(gap));
+        }
         self.nodes.retain(|_, it| !cx.is_past(it.until.max(it.last_lag.1)));
         for (&node, watched) in &mut self.nodes {
             if watched.awaited.is_none() && std::mem::take(&mut watched.is_wanted) {
@@ -79,7 +87,8 @@ impl Echoes {
             .nodes
             .iter()
             .filter(move |(node, it)| !it.wait(cx).is_zero() || !is_active(**node));
-        late.map(|(node, _)| *node)
+        let all = (!cx.is_past(self.catching_up_until)).then(|| cx.view.members());
+        late.map(|(node, _)| *node).chain(all.into_iter().flatten().map(|it| it.id()))
     }
 }
 

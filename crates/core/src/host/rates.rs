@@ -1,4 +1,4 @@
-//! The limits on what one player may use of a node's actors: messages, joins, bytes, sessions and tabs.
+//! The limits on what one player may use of a node's actors: messages, joins, bytes, answers, sessions and tabs.
 //!
 //! Each gateway holds a player to its limits, but a player can use all gateways at once. Only the owner
 //! sees the sum. While a player is over a rate, its messages and joins wait at all of the node's actors.
@@ -20,6 +20,8 @@ use crate::context::Context;
 pub(super) struct Rates {
     messages: Buckets,
     bytes: Buckets,
+    /// No gateway counts those of a player that has hung up.
+    answer_bytes: Buckets,
     /// What timers deliver to each circle of players.
     circles: Buckets,
     /// The open sessions that this sweep has found so far, and the weight of the tabs.
@@ -31,7 +33,7 @@ pub(super) struct Rates {
 
 impl Rates {
     pub(super) fn charge(&mut self, cx: &mut Context, report: &mut Report) {
-        let ((message_rate, byte_rate), now) = (rates(cx), cx.now.instant);
+        let ([message_rate, byte_rate, answer_rate], now) = (rates(cx), cx.now.instant);
         let by_timers = report.by_timers.filter(|(_, bytes)| *bytes > 0);
         if let Some(((circle, bytes), actor)) = by_timers.zip(report.actor.as_mut()) {
             let rate = Rate::per_second(cx.config.access.player.delivered_bytes_per_second);
@@ -43,12 +45,19 @@ impl Rates {
                 actor.hold_timers(circle, cx.clock.time() + wait);
             }
         }
-        for &(player, Used { messages, bytes }) in &report.players {
-            let ran_too_many = !self.messages.take(player, messages, message_rate, now).is_zero();
-            let sent_too_much = !self.bytes.take(player, bytes, byte_rate, now).is_zero();
-            if (ran_too_many || sent_too_much) && !self.restrained.slowed.contains(&player) {
+        for &(player, Used { messages, bytes, answer_bytes }) in &report.players {
+            let debts = [
+                (self.messages.take(player, messages, message_rate, now), Refused::Messages),
+                (self.bytes.take(player, bytes, byte_rate, now), Refused::Bytes),
+                (
+                    self.answer_bytes.take(player, answer_bytes, answer_rate, now),
+                    Refused::DeliveredBytes,
+                ),
+            ];
+            if let Some((_, what)) = debts.into_iter().find(|(debt, _)| !debt.is_zero())
+                && !self.restrained.slowed.contains(&player)
+            {
                 Arc::make_mut(&mut self.restrained).slowed.push(player);
-                let what = if ran_too_many { Refused::Messages } else { Refused::Bytes };
                 cx.notice(Notice::Refused(what));
             }
         }
@@ -79,21 +88,23 @@ impl Rates {
 
     pub(super) fn tick(&mut self, cx: &Context) {
         if !self.restrained.slowed.is_empty() {
-            let ((message_rate, byte_rate), now) = (rates(cx), cx.now.instant);
+            let ([message_rate, byte_rate, answer_rate], now) = (rates(cx), cx.now.instant);
             let is_in_debt = |it: &SubjectId| {
                 self.messages.is_overdrawn(*it, message_rate, now)
                     || self.bytes.is_overdrawn(*it, byte_rate, now)
+                    || self.answer_bytes.is_overdrawn(*it, answer_rate, now)
             };
             Arc::make_mut(&mut self.restrained).slowed.retain(is_in_debt);
         }
     }
 }
 
-/// Those of messages and of bytes.
-fn rates(cx: &Context) -> (Rate, Rate) {
+/// Those of messages, of their bytes, and of their answers' bytes.
+fn rates(cx: &Context) -> [Rate; 3] {
     let rate = |each: u64| Rate::per_second(each.saturating_mul(GATEWAYS_PER_PLAYER));
     let player = &cx.config.access.player;
-    (rate(player.messages_per_second), rate(player.bytes_per_second))
+    [player.messages_per_second, player.bytes_per_second, player.delivered_bytes_per_second]
+        .map(rate)
 }
 
 pub(super) fn most_sessions(cx: &Context) -> usize {

@@ -203,3 +203,58 @@ impl Meters {
         time::Instant::default() + now.saturating_duration_since(self.start)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use decant_core::api::{access::SubjectId, config::Config};
+
+    use super::*;
+
+    fn payer(expires: time::WallTime) -> Payer {
+        Payer { subject: SubjectId::of("ann"), backend: false, expires }
+    }
+
+    /// What the connections send in turn at one instant, until each is in debt. A bucket holds two seconds.
+    fn burst(meters: &mut Meters, connections: u64) -> u64 {
+        let now = Instant::now();
+        let mut kilobytes =
+            |id| (0..).take_while(|_| meters.charge(ConnectionId(id), 1024, now).is_none()).count();
+        (0..connections).map(|id| kilobytes(id) as u64 * 1024).sum()
+    }
+
+    fn two_connections(first: Payer) -> (Meters, Payer) {
+        let mut meters = Meters::new(Config::default().access, 2);
+        let good = payer(Clock::wall() + Duration::from_secs(3600));
+        meters.add(ConnectionId(0), first, Place::default());
+        meters.add(ConnectionId(1), good, Place::default());
+        (meters, good)
+    }
+
+    #[test]
+    fn a_connection_that_renews_an_expired_token_shares_its_subjects_rate() {
+        let (mut meters, good) = two_connections(payer(time::WallTime(0)));
+        meters.change_payer(ConnectionId(0), good);
+        assert!(burst(&mut meters, 2) <= 2 * meters.limits.player.bytes_per_second);
+    }
+
+    /// It may be a thief's, which must not use up the owner's rate.
+    #[test]
+    #[should_panic(expected = "it has sent twice its rate")]
+    fn known_issue_a_connection_that_has_outlived_its_token_shares_its_subjects_rate() {
+        let (mut meters, _) = two_connections(payer(time::WallTime(0)));
+        let bytes = burst(&mut meters, 2);
+        assert!(bytes <= 2 * meters.limits.player.bytes_per_second, "it has sent twice its rate");
+    }
+
+    /// Both show the same token, so nothing tells them apart.
+    #[test]
+    #[should_panic(expected = "the owner was refused")]
+    fn known_issue_a_thiefs_expired_token_keeps_no_owner_out_who_has_only_that_too() {
+        let mut meters = Meters::new(Config::default().access, 2);
+        // The buckets' time stands still before this.
+        meters.start = Instant::now() + Duration::from_secs(3600);
+        let token = payer(time::WallTime(0));
+        while meters.admit(token).is_ok() {}
+        assert!(meters.admit(token).is_ok(), "the owner was refused");
+    }
+}

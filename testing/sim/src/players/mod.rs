@@ -46,6 +46,10 @@ struct Player {
     channels: BTreeMap<Channel, Open>,
     timeout_at: Micros,
     away: bool,
+    /// What its device's clocks have left out.
+    slept: Micros,
+    /// Whether its library is one that knows nothing of the cluster's clock.
+    is_old: bool,
     /// Whether a node has cut one of its connections.
     was_cut: bool,
     /// When it last lost a connection, or was gone or didn't read.
@@ -111,8 +115,9 @@ impl Players {
 }
 
 impl World {
-    fn instant(&self) -> Instant {
-        self.players.origin + Duration::from_micros(self.now())
+    /// The clock of this player's library.
+    fn instant(&self, player: usize) -> Instant {
+        self.players.origin + Duration::from_micros(self.now() - self.players.all[player].slept)
     }
 
     pub(crate) fn add_player(&mut self, plain: bool) -> usize {
@@ -148,7 +153,10 @@ impl World {
         } else {
             let (name, seed, timing) = ("session".into(), self.rng.u64(..), Timing::default());
             let options = Options { name, token, doors: [BALANCER.into()].into(), seed, timing };
-            Client::Library(Box::new(Session::new(self.instant(), options)))
+            Client::Library(Box::new(Session::new(
+                self.players.origin + Duration::from_micros(self.now()),
+                options,
+            )))
         };
         let (links, channels) = (BTreeMap::new(), BTreeMap::new());
         let timeout_at = Micros::MAX;
@@ -159,6 +167,8 @@ impl World {
             channels,
             timeout_at,
             away: false,
+            slept: 0,
+            is_old: false,
             was_cut: false,
             troubled_at: 0,
             advanced_at: 0,
@@ -184,19 +194,22 @@ impl World {
     }
 
     pub(crate) fn player_connected(&mut self, player: usize, link: Link) -> Verdict {
-        let now = self.instant();
+        let now = self.instant(player);
         self.players.all[player].client.connected(now, link);
         self.drive(player)
     }
 
     pub(crate) fn player_hears(&mut self, player: usize, link: Link, frame: DoorFrame) -> Verdict {
-        let now = self.instant();
+        let now = self.instant(player);
+        if self.players.all[player].is_old && matches!(frame, DoorFrame::Clock { .. }) {
+            return Ok(());
+        }
         self.players.all[player].client.hear(now, link, frame);
         self.drive(player)
     }
 
     pub(crate) fn player_lost(&mut self, player: usize, link: Link) -> Verdict {
-        let now = self.instant();
+        let now = self.instant(player);
         if let Some(connection) = self.players.all[player].links.remove(&link) {
             self.write(connection, None);
         }
@@ -205,7 +218,7 @@ impl World {
     }
 
     pub(crate) fn player_timeout(&mut self, number: usize) -> Verdict {
-        let (time, now) = (self.now(), self.instant());
+        let (time, now) = (self.now(), self.instant(number));
         let player = &mut self.players.all[number];
         if let Some(session) = player.client.library().filter(|_| player.timeout_at <= time) {
             player.timeout_at = Micros::MAX;
@@ -217,7 +230,7 @@ impl World {
 
     /// Does what the client asks for.
     pub(crate) fn drive(&mut self, number: usize) -> Verdict {
-        let now = self.instant();
+        let now = self.instant(number);
         while let Some(event) = self.players.all[number].client.poll_event() {
             if self.trace >= Trace::Turns {
                 self.note(|| format!("p{number} {event:?}"));
@@ -231,7 +244,8 @@ impl World {
         }
         let player = &mut self.players.all[number];
         if let Some(deadline) = player.client.library().and_then(|session| session.deadline()) {
-            let at = (deadline - self.players.origin).as_nanos().div_ceil(1000) as Micros;
+            let at =
+                (deadline - self.players.origin).as_nanos().div_ceil(1000) as Micros + player.slept;
             if at < player.timeout_at {
                 player.timeout_at = at;
                 self.agenda.at(at, Happening::PlayerTimeout(number));
@@ -434,6 +448,21 @@ impl World {
     pub(crate) fn trickle(&mut self, player: usize) {
         let links: Vec<_> = self.players.all[player].links.values().copied().collect();
         links.into_iter().for_each(|id| self.let_trickle(id));
+    }
+
+    /// Its library goes by its device's clocks alone, as those of the first release do.
+    pub(crate) fn add_player_with_old_library(&mut self) -> usize {
+        let player = self.add_player(false);
+        self.players.all[player].is_old = true;
+        player
+    }
+
+    /// Its device sleeps, and its date is set back by as much meanwhile.
+    pub(crate) fn sleep_unnoticed(&mut self, player: usize, span: Micros) -> Verdict {
+        self.cut_connections(player)?;
+        self.run_for(span)?;
+        self.players.all[player].slept += span;
+        self.player_returns(player)
     }
 
     pub(crate) fn player_hangs_up(&mut self, player: usize) -> Verdict {

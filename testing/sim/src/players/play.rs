@@ -263,7 +263,7 @@ impl World {
 
     /// The player's connections break, or it vanishes without a word, or it stops reading.
     pub(crate) fn trouble_player(&mut self, number: usize, span: Micros) -> Verdict {
-        let (now, player) = (self.instant(), &mut self.players.all[number]);
+        let (now, player) = (self.instant(number), &mut self.players.all[number]);
         let links: Vec<_> = player.links.iter().map(|(link, id)| (*link, *id)).collect();
         let choice = self.rng.u8(..3);
         if player.away || choice == 0 {
@@ -284,14 +284,14 @@ impl World {
     /// Its library loses the network without a word, until the player returns.
     pub(crate) fn player_vanishes(&mut self, number: usize) {
         self.excuse_absence(number);
-        let (now, player) = (self.instant(), &mut self.players.all[number]);
+        let (now, player) = (self.instant(number), &mut self.players.all[number]);
         player.away = true;
         player.client.library().into_iter().for_each(|session| session.set_online(now, false));
         std::mem::take(&mut player.links).into_values().for_each(|id| self.abandon(id));
     }
 
     pub(crate) fn player_returns(&mut self, number: usize) -> Verdict {
-        let (now, player) = (self.instant(), &mut self.players.all[number]);
+        let (now, player) = (self.instant(number), &mut self.players.all[number]);
         if !std::mem::take(&mut player.away) {
             return Ok(());
         }

@@ -214,6 +214,22 @@ fn a_client_is_not_away_whose_handover_is_late_for_over_the_session_timeout() {
     );
 }
 
+/// A node from which nothing gets through looks like one that lacks the client.
+#[test]
+#[should_panic(expected = "the actor took its client for away")]
+fn known_issue_a_client_is_not_away_whose_new_node_is_cut_off_for_over_the_session_timeout() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(12),
+        |world| {
+            let (seat, gateway, _) = world.sit_apart()?;
+            let holder = world.drain_until_redialled(gateway)?;
+            (0..5).for_each(|host| world.cut_directory(host, 40 * SECOND));
+            (0..5).filter(|it| *it != holder).for_each(|it| world.cut(holder, it, 40 * SECOND));
+            world.expect_no_absence(seat, 35 * SECOND)
+        },
+    );
+}
+
 #[test]
 fn a_client_is_not_away_whose_socket_waits_at_a_hold_point() {
     let adjust = |plan: &mut Plan| {

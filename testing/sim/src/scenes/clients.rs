@@ -192,6 +192,47 @@ fn a_reader_is_not_closed_for_what_piles_up_while_its_node_stands_still() {
     }
 }
 
+/// No actor waits for a client, so what it retains has an end.
+#[test]
+#[should_panic(expected = "Some(TooSlow)")]
+fn known_issue_a_reader_outlasts_a_node_that_is_late_by_many_times_what_its_actor_retains() {
+    tell_with(small_backlogs, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.put_off_mail(1, 12 * SECOND);
+        for _ in 0..100 {
+            broadcast(world, speaker, 25)?;
+            world.run_for(SECOND / 10)?;
+        }
+        world.run_for(10 * SECOND)?;
+        let code = world.closing_code(listener);
+        ensure!(code.is_none(), Undisturbed, "it was closed as {code:?}");
+        Ok(())
+    });
+}
+
+/// Nobody is declared dead without the directory. Over twice its actor's limit then comes at once.
+#[test]
+fn a_reader_is_not_closed_for_what_has_waited_while_its_actors_node_stood_still() {
+    for host in [0, 1] {
+        tell_with(small_backlogs, |world| {
+            world.place(ROOM, 0)?;
+            let player = world.add_plain_player_at(host);
+            let (log, channel) =
+                (world.players.logs.len(), world.join(player, address(ROOM), true));
+            let (listener, speaker) = (Seat { player, channel, log }, world.sit_at(2, ROOM)?);
+            world.ask(listener, Deed::Nothing)?;
+            (0..5).for_each(|host| world.cut_directory(host, 10 * SECOND));
+            world.run_for(SECOND)?;
+            world.machines[0].paused_until = world.now() + 2 * SECOND;
+            (0..700).try_for_each(|_| world.send_from(speaker, Deed::Broadcast))?;
+            world.run_for(10 * SECOND)?;
+            let (code, heard) = (world.closing_code(listener), world.log_of(listener).heard.len());
+            ensure!(code.is_none() && heard >= 700, Undisturbed, "it got {heard}, and {code:?}");
+            Ok(())
+        });
+    }
+}
+
 fn slow_resends(plan: &mut Plan) {
     small_backlogs(plan);
     little_credit(plan);

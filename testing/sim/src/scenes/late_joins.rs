@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use decant_core::api::operator::Command;
 use decant_wire::Code;
 
-use super::stage::{KEEPER, SAVED, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell_with};
 use crate::Plan;
 use crate::agenda::{Micros, SECOND};
-use crate::check::{Input, ensure};
+use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::Deed;
 use crate::world::World;
 
@@ -96,6 +97,62 @@ fn a_join_waits_for_an_actor_that_cannot_wake_through_changes_of_connection() {
         let code = seats.iter().find_map(|seat| world.closing_code(*seat));
         ensure!(code.is_none(), Undisturbed, "a join was closed as {code:?}");
         seats.into_iter().try_for_each(|seat| world.ask(seat, Deed::Nothing))
+    });
+}
+
+/// The player doesn't read the answer. A bystander keeps the actor awake, and so forgetting.
+fn join_unanswered(world: &mut World, player: usize) -> Result<Seat, Violation> {
+    world.sit_at(0, SAVED)?;
+    let first = world.try_to_sit(player, KEEPER)?;
+    world.ask(first, Deed::Nothing)?;
+    world.stop_reading(player, true);
+    let (before, seat) = (joins(world), world.try_to_sit(player, SAVED)?);
+    world.until("the admission", |world| joins(world) > before).map(|()| seat)
+}
+
+fn sleep_behind_a_join(world: &mut World, player: usize) -> Verdict {
+    let (seat, before) = (join_unanswered(world, player)?, joins(world));
+    world.sleep_unnoticed(player, 4 * TIMEOUT)?;
+    world.run_for(5 * SECOND)?;
+    ensure!(joins(world) == before, OnceInOrder, "the join was admitted again");
+    let code = world.closing_code(seat);
+    ensure!(code == Some(Code::Expired), Progress, "its channel's end is {code:?}");
+    Ok(())
+}
+
+#[test]
+fn a_join_is_not_admitted_again_after_a_sleep_that_its_devices_date_has_hidden() {
+    tell_with(short_timeout, |world| {
+        let player = world.add_player(false);
+        sleep_behind_a_join(world, player)
+    });
+}
+
+#[test]
+#[should_panic(expected = "OnceInOrder")]
+fn known_issue_an_old_librarys_join_is_not_admitted_again_after_a_hidden_sleep() {
+    tell_with(short_timeout, |world| {
+        let player = world.add_player_with_old_library();
+        sleep_behind_a_join(world, player)
+    });
+}
+
+#[test]
+fn a_young_join_outlasts_a_reconnect_though_the_clusters_clock_is_set_forward() {
+    tell_with(short_timeout, |world| {
+        world.run_for(2 * SECOND)?;
+        world.machines.iter_mut().for_each(|it| it.wall_offset = 4 * TIMEOUT as i64);
+        world.run_for(2 * SECOND)?;
+        let player = world.add_player(false);
+        let seat = join_unanswered(world, player)?;
+        world.cut_connections(player)?;
+        world.order(0, Command::SetClock);
+        world.run_for(3 * SECOND)?;
+        world.player_returns(player)?;
+        world.run_for(3 * SECOND)?;
+        let code = world.closing_code(seat);
+        ensure!(code.is_none(), Undisturbed, "the join was closed as {code:?}");
+        world.ask(seat, Deed::Nothing)
     });
 }
 

@@ -307,6 +307,33 @@ fn an_account_that_confirms_nothing_has_only_its_quota_retained_and_holds_up_no_
     );
 }
 
+/// No gateway sees those answers. A node's actors give this player 512 KiB a second, and 1 MiB at once.
+#[test]
+fn an_account_that_hangs_up_behind_each_ask_is_held_to_its_rate_of_answers() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.access.player.delivered_bytes_per_second = 256 << 10;
+        plan.config.checkpoint_interval = Duration::from_secs(4);
+    };
+    tell_with(adjust, |world| {
+        world.place(ROOM, 0)?;
+        let mut seats = Vec::new();
+        for host in (0..8).map(|it| 1 + it % 4) {
+            let player = world.add_plain_player_as("eve".into(), host);
+            seats.push(world.try_to_sit(player, ROOM)?);
+            world.ask(seats[seats.len() - 1], Deed::Nothing)?;
+        }
+        let before = asks_run(world);
+        for seat in seats {
+            world.send_from(seat, Deed::Fetch(1_000_000))?;
+            world.player_hangs_up(seat.player)?;
+            world.run_for(SECOND / 10)?;
+        }
+        let ran = asks_run(world) - before;
+        ensure!(ran == 2, Progress, "it had {ran} answers of 1 MB made in 0.8 s");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_reader_whose_messages_have_it_pushed_more_than_its_actor_retains_is_not_closed() {
     tell_with(little_memory, |world| {

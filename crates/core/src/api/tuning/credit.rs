@@ -47,6 +47,8 @@ variable! {
 
 /// That rate, in bytes a second. Without one, a few clients that read or send a trickle could hold a pool.
 pub(crate) const LEAST_RATE: u64 = 32 << 10;
+/// An upload that keeps this rate is never closed, though it holds credit that others wait for.
+pub(crate) const CRAWLING_RATE: u64 = LEAST_RATE / 4;
 /// How often the driver is asked about a connection whose output waits.
 pub(crate) const CHECK_READING_EVERY: Duration = ms(500);
 /// A connection that sends without credit isn't read while it has more than this unacknowledged.

@@ -19,6 +19,8 @@ pub(crate) const RESENDS_PER_TICK: u32 = 16;
 pub(crate) const TICKS_BETWEEN_CALLS: u32 = 3;
 /// The mail between two nodes is late once it takes longer than this both ways.
 pub(crate) const LATE_ECHO: Duration = super::ms(150);
+/// A node that has had no tick for this long has stood still, and its actors then run a backlog at once.
+pub(crate) const STANDSTILL: Duration = super::secs(1);
 /// How many of the shards that it waits for it names to its watchers each time.
 pub(crate) const SHARDS_PER_CALL: usize = 256;
 /// Lookups only stand in for a view that is behind, so they may be slow but must be few.

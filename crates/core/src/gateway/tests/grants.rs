@@ -172,6 +172,48 @@ fn a_message_is_taken_though_its_credit_was_taken_back_while_slow_uploads_have_r
     }
 }
 
+/// Sixty players each send 500 KB at 16 KB a second, once they have credit and while they are read.
+#[test]
+fn slow_uploads_wait_for_room_and_are_not_closed() {
+    let body = decant_wire::typed::encode(&"x".repeat(500_000)).unwrap();
+    let (message, mut frame) = (Message { name: "m".into(), body }, Vec::new());
+    let (channel, bytes) = (Channel(1), message.cost() as u32);
+    let send = ClientFrame::Send { channel, seq: Some(1), received: 0, ask: false, message };
+    binary::encode_client(&send, &mut frame);
+    let mut it = Cramped::with(Config::default(), false, false);
+    let mut unsent = Vec::from_iter((2..62).map(|player| (player, &frame[..])));
+    for &(player, _) in &unsent {
+        it.add_player(player);
+        it.send_as(player, ClientFrame::Want { channel, upto: 1, bytes });
+    }
+    for _ in 0..400 {
+        let instant = it.cx.after(Duration::from_millis(500));
+        it.cx.begin_pass(Now { instant, ..it.cx.now });
+        it.gateway.renew_credit(&mut it.cx);
+        unsent.retain_mut(|(player, rest)| {
+            let id = ConnectionId(*player);
+            let check = Check { quiet_for: Duration::from_millis(500), ..Check::default() };
+            it.gateway.handle(&mut it.cx, id, ClientEvent::Checked(check));
+            let connection = it.gateway.connections.get(&id).expect("a slow client was closed");
+            let session = connection.session.with_channel(channel);
+            if connection.channels[&channel].upload.granted() > 0
+                && connection.input.paused_since.is_none()
+            {
+                let bytes = rest.split_off(..rest.len().min(8000)).unwrap().to_vec().into();
+                it.send_as(*player, ClientFrame::Piece { last: rest.is_empty(), bytes });
+            }
+            if rest.is_empty() {
+                let receipt =
+                    Receipt { session, binding: Binding(1), seq: 0, ack: 1, last_failure: 0 };
+                it.gateway
+                    .handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news: News::Ack });
+            }
+            !rest.is_empty()
+        });
+    }
+    assert!(unsent.is_empty(), "{} uploads never ended", unsent.len());
+}
+
 impl Cramped {
     fn send_as(&mut self, player: u64, frame: ClientFrame) {
         self.gateway.handle(&mut self.cx, ConnectionId(player as _), ClientEvent::Frame(frame));
@@ -394,6 +436,28 @@ fn a_calls_answer_takes_the_room_of_its_response() {
             Price::default().of(&context(), (&desk, &Delivery::Answer { to: 1, body }), true);
         assert!((response..response + 1000).contains(&price), "{response} bytes cost {price}");
     }
+}
+
+/// Behind a proxy, nothing else shows that a library which only watches reads on.
+#[test]
+fn a_watcher_is_asked_to_confirm_all_through_its_window() {
+    let (mut it, channel) = (Cramped::with(Config::default(), false, false), Channel(1));
+    it.resume(1);
+    it.answer_attach(0);
+    it.handle(ClientEvent::Frame(ClientFrame::Watch { channel, version: 0 }));
+    let session = it.connection().session.with_channel(channel);
+    for base in 0..100 {
+        let (base, version, body) = (Version(base), Version(base + 1), vec![0; 1500].into());
+        let news = News::View(ViewNews::Change { base, version, is_whole: true, body });
+        let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
+        it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+    }
+    let asks = Vec::from_iter(it.frames().into_iter().filter_map(|it| match it {
+        DoorFrame::View { confirm, .. } => Some(confirm),
+        _ => None,
+    }));
+    assert!((40..45).contains(&asks.len()), "{} views fill its window", asks.len());
+    assert!(asks.windows(6).all(|it| it.contains(&true)), "9 KB came without an ask: {asks:?}");
 }
 
 #[test]

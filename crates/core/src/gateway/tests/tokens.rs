@@ -40,6 +40,39 @@ impl Cramped {
 }
 
 #[test]
+fn an_actor_hears_that_a_client_has_come_back_with_a_token_that_no_longer_covers_it() {
+    for has_expired in [false, true] {
+        let mut it = Cramped::with(Config::default(), has_expired, false);
+        it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant.actors = vec!["hall/*".into()];
+        it.resume(1);
+        let is_dismissed = std::iter::from_fn(|| it.cx.poll_action()).any(|action| {
+            let Action::Send { message, .. } = action else { return false };
+            let Traffic::ToActor(envelope) = message.0 else { return false };
+            matches!(envelope.mail, Mail::Session(.., SessionMail::Dismiss { is_denied: true, .. }))
+        });
+        assert_eq!(is_dismissed, !has_expired);
+    }
+}
+
+#[test]
+fn a_join_that_comes_first_takes_no_resumes_place() {
+    let (mut it, most) = (Cramped::roomy(), crate::api::tuning::gateway::PLAYER_CHANNELS);
+    it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant.backend = false;
+    let join = |it: &mut Cramped, number| {
+        let (channel, actor) = (Channel(number), "room/2".parse().unwrap());
+        let join = ClientFrame::Join { channel, actor, subscribe: false, repeat: None };
+        it.handle(ClientEvent::Frame(join));
+    };
+    join(&mut it, 1000);
+    (1..=most).for_each(|number| it.resume(number as u32));
+    assert!(!it.has_closed_as_expired(), "an open channel was closed");
+    join(&mut it, 1001);
+    assert_eq!(it.connection().channels.len(), most + 1);
+    (most + 1..3 * most).for_each(|number| it.resume(number as u32));
+    assert_eq!(it.connection().channels.len(), 2 * most);
+}
+
+#[test]
 fn a_renewal_is_held_against_the_recalled_token_even_if_its_key_is_gone() {
     for (subject, is_accepted) in [("ann", true), ("bob", false)] {
         let mut it = Cramped::roomy();
