@@ -486,7 +486,8 @@ fn known_issue_a_desk_that_is_nearly_full_takes_one_call_at_a_time() {
     let mut desk = Desk { receipt_bytes: PLAYER_RECEIPT_BYTES / 2, ..Desk::default() };
     let is_taken = |key: &u32| {
         let (to, key) = (Address::new("shop", &key.to_string()).unwrap(), key.to_string());
-        let receipt = Receipt { fingerprint: 0, progress: Progress::Running(Vec::new()) };
+        let receipt =
+            Receipt { fingerprint: 0, digest: None, progress: Progress::Running(Vec::new()) };
         desk.check_room(&Client::default(), &to, true).is_ok()
             && desk.receipts.insert(key.clone(), receipt).is_none()
             && desk.unanswered.insert(key, to).is_none()
