@@ -419,6 +419,26 @@ fn a_shape_is_exact() {
 }
 
 #[test]
+fn an_operators_date_must_begin_with_its_whole_year() {
+    fn check<T: Data>(time: &str) {
+        let import = |date: &str| {
+            let mut bytes = Vec::new();
+            codec::write(&mut bytes, &format!("{date}{time}")).unwrap();
+            codec::import::<T>(&bytes).map(drop).map_err(|why| why.to_string())
+        };
+        for date in ["2013-12-11", "0013-12-11", "-0013-12-11", "+12013-12-11"] {
+            assert_eq!(import(date), Ok(()), "{date}{time}");
+        }
+        for date in ["13-12-11", " 1-2-03"] {
+            assert!(import(date).is_err_and(|why| why.contains("whole year")), "{date}{time}");
+        }
+    }
+    check::<chrono::NaiveDate>("");
+    check::<chrono::NaiveDateTime>("T04:00:00");
+    check::<chrono::DateTime<chrono::Utc>>("T04:00:00.5+09:00");
+}
+
+#[test]
 fn a_leap_second_is_saved_only_at_the_end_of_a_minute() {
     use chrono::Timelike;
     let at = |second| chrono::DateTime::from_timestamp(second, 0).unwrap();

@@ -1,7 +1,8 @@
 //! `decant job`: one message to every actor of a kind.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
+use chrono::DateTime;
 use clap::{Args, Subcommand};
 use decant_core::api::jobs::{CancelJob, JOBS, JobStatus, KEY, ListJobs, OrderJob, Progress};
 use decant_core::time::WallTime;
@@ -49,9 +50,9 @@ struct Start {
     /// Run it in each such period, such as 1d. A day begins at midnight in UTC, unless --from is given
     #[arg(long, value_name = "PERIOD")]
     every: Option<humantime::Duration>,
-    /// When the first run is due, such as 2030-01-01T04:00:00Z
-    #[arg(long, value_name = "TIME")]
-    from: Option<humantime::Timestamp>,
+    /// When the first run is due, such as 2030-01-01T04:00:00Z or 2030-01-01T13:00:00+09:00
+    #[arg(long, value_name = "TIME", value_parser = seconds_since_1970)]
+    from: Option<u64>,
     /// Return at once. A job with a schedule always does
     #[arg(long)]
     no_wait: bool,
@@ -97,9 +98,16 @@ impl Start {
         if every.is_some_and(|period| period.subsec_nanos() > 0) {
             return Err(Kind::Usage.because("--every takes whole seconds"));
         }
-        let from = from.map(|it| it.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
         Ok(OrderJob { name, kind, message, json, every_s: every.map(|it| it.as_secs()), from })
     }
+}
+
+/// Reads a time of RFC 3339. One without a zone would be a guess.
+fn seconds_since_1970(text: &str) -> Result<u64, String> {
+    let time = DateTime::parse_from_rfc3339(text).map_err(|why| {
+        format!("{why}; give a date, a time and a zone, as in 2030-01-01T04:00:00Z")
+    })?;
+    time.timestamp().try_into().map_err(|_| "it is before 1970".into())
 }
 
 /// Waits until the job's run has ended.
@@ -146,4 +154,46 @@ fn describe(progress: &Progress) -> String {
     let example = first_failure.iter().map(|it| format!(", such as {}", it.replace('\n', " ")));
     let stage = if progress.is_sending() { "under way, " } else { "" };
     format!("{stage}{} done{}", count(*done), String::from_iter(others.chain(example)))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        start: Start,
+    }
+
+    fn first_run(from: &str) -> Option<u64> {
+        let line = Line::try_parse_from(["start", "event", "player", "gift", "--from", from]);
+        line.ok()?.start.into_order().ok()?.from
+    }
+
+    #[test]
+    fn a_first_run_is_due_in_the_zone_that_is_given() {
+        for from in [
+            "2030-01-01T04:00:00Z",
+            "2030-01-01 04:00:00+00:00",
+            "2030-01-01T13:00:00.450088+09:00",
+            "2029-12-31T23:30:00-04:30",
+        ] {
+            assert_eq!(first_run(from), Some(1_893_470_400), "{from}");
+        }
+    }
+
+    #[test]
+    fn a_first_run_that_would_be_a_guess_is_refused() {
+        for from in [
+            "2030-01-01T04:00:00",
+            "30-01-01T04:00:00Z",
+            "2030-01-01T04:00:00.0+tomorrow",
+            "1969-12-31T23:59:59Z",
+        ] {
+            assert_eq!(first_run(from), None, "{from}");
+        }
+    }
 }

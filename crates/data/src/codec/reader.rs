@@ -118,6 +118,10 @@ impl<'de> Reader<'de> {
         if let (Item::Text(text), false) = (item, self.is_lenient()) {
             self.parsed.push(text);
         }
+        #[cfg(feature = "chrono")]
+        if let (Item::Text(text), Source::Operator) = (item, &self.source) {
+            crate::impls::check_year::<V::Value>(text)?;
+        }
         let places = match item {
             Item::List(count) => count.max(LEAST_IN_A_GROWN_LIST),
             Item::Map(count) => count.max(LEAST_IN_A_TREE),

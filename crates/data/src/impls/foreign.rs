@@ -16,6 +16,25 @@ crate::keys! {
     chrono::TimeDelta => |shape| shape.of::<(i64, i32)>().restricted("TimeDelta"),
 }
 
+/// Fails if a `T` begins with a year, and its text has too few digits there. Chrono reads `13-12-11` as the year 13.
+#[cfg(feature = "chrono")]
+pub(crate) fn check_year<T>(text: &[u8]) -> crate::Result {
+    use chrono::{DateTime, FixedOffset, NaiveDate, NaiveDateTime};
+    use std::any::type_name;
+
+    // A visitor's value may borrow, so it has no `TypeId`. Every `DateTime` is read with its offset first.
+    let dates = [
+        type_name::<NaiveDate>(),
+        type_name::<NaiveDateTime>(),
+        type_name::<DateTime<FixedOffset>>(),
+    ];
+    let year = text.split(|it| !it.is_ascii_digit()).find(|it| !it.is_empty());
+    if dates.contains(&type_name::<T>()) && year.is_some_and(|it| it.len() < 4) {
+        return Err(crate::Error::new("a date begins with its whole year, as in 2030-12-31"));
+    }
+    Ok(())
+}
+
 #[cfg(feature = "time")]
 mod time {
     use time::{Date, Duration, OffsetDateTime, PrimitiveDateTime, Time};

@@ -6,6 +6,8 @@ mod maps;
 mod scalars;
 mod wrappers;
 
+#[cfg(feature = "chrono")]
+pub(crate) use foreign::check_year;
 pub(crate) use lists::{diff_elements, diff_words};
 pub(crate) use maps::{edit_set, pair_by_key};
 
