@@ -6,7 +6,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use decant_core::ids::{DiskId, NodeId, SegmentId};
@@ -203,7 +203,7 @@ impl Folder {
         // Where the file system doesn't keep that time, a file that was there counts as old.
         let known = fs::metadata(&path)?.created().unwrap_or(SystemTime::UNIX_EPOCH);
         let made = if create { SystemTime::now() } else { known };
-        Ok(Arc::new(LogFile { id, path, made, handle }))
+        Ok(Arc::new(LogFile { id, path, made, opened: Instant::now(), handle }))
     }
 }
 
@@ -240,12 +240,14 @@ pub(crate) struct LogFile {
     pub(crate) id: FileId,
     pub(crate) path: PathBuf,
     made: SystemTime,
+    opened: Instant,
     handle: Mutex<Option<Arc<File>>>,
 }
 
 impl LogFile {
+    /// The machine's clock may have been set back since the file was made. One from the future may be of any age.
     pub(crate) fn age(&self) -> Duration {
-        self.made.elapsed().unwrap_or_default()
+        self.made.elapsed().unwrap_or(Duration::MAX).max(self.opened.elapsed())
     }
 
     /// How much of its `length` takes room on the disk.
@@ -305,5 +307,22 @@ impl Buffer {
         }
         let address = self.0.as_ptr().addr();
         &mut self.0[address.next_multiple_of(BLOCK) - address..][..length]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_set_back_makes_no_file_younger() {
+        let (second, day) = (Duration::from_secs(1), Duration::from_secs(86_400));
+        let age = |made, opened| {
+            let (id, path, handle) = Default::default();
+            LogFile { id, path, made, opened, handle }.age()
+        };
+        assert!(age(SystemTime::now() + day, Instant::now()) >= day);
+        assert!(age(SystemTime::now() - second, Instant::now() - second * 2) >= second * 2);
+        assert!((second..day).contains(&age(SystemTime::now() - second * 2, Instant::now())));
     }
 }
