@@ -19,3 +19,14 @@ A deletion makes the call first, over several visits if need be. Of a tester's l
 **The last call could go on for ever,** as found by the tester with a record of requests, a model; record-2. The ending letter went back to its queue, and after a letter the timers have their turn.
 If the undone turn was longer than a clock's period, another firing came to wait each time, and each was sent past the backlog's limit. Now the ending input's queue goes first after the call.
 The test is `the_input_that_ends_an_actor_runs_right_after_its_last_call`.
+
+## Two later leads
+
+The tester of the operator's tools, a model, read both in the code.
+
+**An export left out the waiting firings of a repeating timer.** It had only the next firing, so after an import a daily payout lacked a day. Such a timer is now exported as overdue. Like any that is, it fires once at the import,
+however many firings waited, and counts its periods from there. A second timer for the waiting firing would have kept the beat, but `cx.cancel` would have missed it.
+The test is `an_export_has_a_repeating_timer_as_overdue_if_a_firing_of_it_waits_for_room`.
+
+**A reset drops what waits for room. That is no bug.** A reset is how an operator gives up a state that is wrong or can't run, so it must run no handler on that state, and send nothing from it. It drops timers that are due
+and the results of running effects in the same way, and letters that can go back do. `decant actor delete` is the order that makes the last call. The manual only said "as `cx.end()` does", and now says this.

@@ -20,7 +20,7 @@ use crate::api::errors::DataError;
 use crate::api::game::{Output, Repeat, check_size};
 use crate::api::operator::Refusal;
 use crate::api::tuning::limits::SHORTEST_PERIOD;
-use crate::api::work::{LOAD, Worker};
+use crate::api::work::{LOAD, MIGRATE, Worker};
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{ActorId, AddressKey};
 use crate::stored::Snapshot;
@@ -69,39 +69,37 @@ pub(super) fn dump((snapshot, entries): &(Snapshot, Rope)) -> Result<Option<Dump
             .into(),
     };
     let Ok((version, true, fields)) = split(&state) else { return Ok(None) };
-    let runtime = actor.runtime;
-    let mut timers = Vec::from_iter(&runtime.timers);
-    timers.sort_by_key(|(_, timer)| timer.due);
-    let timers = timers.into_iter().map(|(&id, timer)| {
-        Ok(DumpedTimer {
-            id,
-            due_us: timer.due.time,
-            period_ns: timer
-                .repeat
-                .period()
-                .map(|it| it.max(SHORTEST_PERIOD).as_nanos().try_into().unwrap_or(u64::MAX)),
-            skips: matches!(timer.repeat, Repeat::Skipping { .. }),
-            message: timer.message.name.clone(),
-            body: as_json(&timer.message.body)?,
-        })
-    });
-    // One that only waits for room is overdue. Without it, a chain of timers would end.
-    let waiting = runtime.parking.waiting_for_room().filter_map(|id| runtime.parking.get(id));
-    let overdue = waiting.filter_map(|parked| match &parked.input {
-        Unrun::Timer { id, message, .. } if !runtime.timers.contains_key(id) => {
-            Some(as_json(&message.body).map(|body| DumpedTimer {
-                id: *id,
-                due_us: parked.since,
-                period_ns: None,
-                skips: false,
-                message: message.name.clone(),
-                body,
-            }))
-        }
+    let timers = dump_timers(&actor.runtime)?;
+    Ok(Some(Dump { actor: actor.runtime.address, version, state: as_json(fields)?, timers }))
+}
+
+/// A timer whose firing only waits for room is overdue. Otherwise a chain of timers would end, or a period would lack its turn.
+fn dump_timers(
+    RuntimeState { timers, parking, .. }: &RuntimeState,
+) -> Result<Vec<DumpedTimer>, DataError> {
+    let waiting = parking.waiting_for_room().filter_map(|id| parking.get(id));
+    let waiting = waiting.filter_map(|parked| match &parked.input {
+        Unrun::Timer { id, message, .. } => Some((*id, parked.since, message)),
         _ => None,
     });
-    let timers = overdue.chain(timers).collect::<Result<_, DataError>>()?;
-    Ok(Some(Dump { actor: runtime.address, version, state: as_json(fields)?, timers }))
+    let mut set = Vec::from_iter(timers);
+    set.sort_by_key(|(_, timer)| timer.due);
+    let set = set.into_iter().map(|(id, timer)| (*id, timer.due.time, &timer.message));
+    let mut seen = BTreeSet::new();
+    let each = waiting.chain(set).filter(|(id, ..)| seen.insert(*id));
+    let dumped = each.map(|(id, due_us, message)| {
+        let repeat = timers.get(&id).map_or(Repeat::Never, |timer| timer.repeat);
+        let period = repeat.period().map(|it| it.max(SHORTEST_PERIOD));
+        Ok(DumpedTimer {
+            id,
+            due_us,
+            period_ns: period.map(|it| it.as_nanos().try_into().unwrap_or(u64::MAX)),
+            skips: matches!(repeat, Repeat::Skipping { .. }),
+            message: message.name.clone(),
+            body: as_json(&message.body)?,
+        })
+    });
+    dumped.collect()
 }
 
 fn as_json(value: &[u8]) -> Result<Json, DataError> {
@@ -176,6 +174,10 @@ fn whole_state(
 ) -> Result<Bytes, String> {
     let fields = exact::read(state.0.get()).map_err(|why| why.to_string())?;
     let (game, given) = (&runner.setup.game, [&header(*version, true), &fields[..]].concat());
+    // While loads are closed, an import is how an operator replaces the states that are to blame.
+    if game.migrates(actor, &given) {
+        runner.begin_to_read(actor, MIGRATE).map_err(|why| why.to_string())?;
+    }
     runner.worker.expect_state(given.len());
     let convert = || {
         // An import rounds what an operator has written. What a game has saved must come back as it was.

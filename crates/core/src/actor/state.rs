@@ -66,6 +66,20 @@ impl GameRunner<'_> {
         }
     }
 
+    /// Has the next run blamed on a task that reads a state, unless that is quarantined here or at all of the kind.
+    pub(super) fn begin_to_read(
+        &mut self,
+        actor: &Address,
+        task: &'static str,
+    ) -> Result<(), Halt> {
+        self.check_quarantine(actor, task, Caller::Other).map_err(|why| cannot_load(why.reason))?;
+        if self.setup.is_closed(actor, task, Caller::Other) {
+            return Err(Halt::Closed(task));
+        }
+        self.worker.blame(task, Caller::Other);
+        Ok(())
+    }
+
     /// Runs the game's code under the watchdog, unless it is in quarantine.
     pub(super) fn run<T>(
         &mut self,
@@ -430,11 +444,7 @@ fn load_saved(
 ) -> Result<Box<dyn Instance>, Halt> {
     let game = &runner.setup.game;
     let task = if game.migrates(address, &saved.whole) { MIGRATE } else { LOAD };
-    runner.check_quarantine(address, task, Caller::Other).map_err(|why| cannot_load(why.reason))?;
-    if runner.setup.is_closed(address, task, Caller::Other) {
-        return Err(Halt::Closed(task));
-    }
-    runner.worker.blame(task, Caller::Other);
+    runner.begin_to_read(address, task)?;
     runner.worker.expect_state(saved.bytes());
     let loaded = runner.run(address, LOAD, || {
         let mut instance = game.load(address, &saved.whole)?;

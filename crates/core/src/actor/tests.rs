@@ -498,6 +498,59 @@ fn an_export_has_a_timer_that_waits_for_room() {
 }
 
 #[test]
+fn an_export_has_a_repeating_timer_as_overdue_if_a_firing_of_it_waits_for_room() {
+    let (mut node, day) = (Node::new(), Duration::from_secs(86_400));
+    let message = Message { name: "pay".into(), body: Bytes::from_static(&[0xc0]) };
+    let repeat = Repeat::CatchingUp(day);
+    let set = |id| Output::SetTimer { id, after: day, repeat, message: message.clone() };
+    letter_of(&mut node, Input::Import, vec![set(TimerId(1)), set(TimerId(2))]);
+    let firing = super::parking::Unrun::Timer { id: TimerId(2), message, firings: 1 };
+    let why = super::parking::waits_for_room_at(&"bank/1".parse().unwrap());
+    node.actor.runtime.parking.add(firing, Default::default(), why, WallTime(0));
+
+    let state = [&decant_data::header::header(1, true)[..], &[0xc0]].concat().into();
+    let snapshot = Snapshot { runtime: node.actor.encode_runtime_state(), state };
+    let dump = super::dump::dump(&(snapshot, Rope::default())).unwrap().unwrap();
+    let timers = Vec::from_iter(dump.timers.iter().map(|it| (it.id.0, it.due_us, it.period_ns)));
+    let period = Some(day.as_nanos() as u64);
+    assert_eq!(timers, [(2, WallTime(0), period), (1, WallTime(0) + day, period)]);
+}
+
+#[test]
+fn an_import_runs_no_migration_that_is_closed_and_blames_one_that_runs() {
+    use crate::api::work::{LOAD, MIGRATE};
+
+    #[derive(Default)]
+    struct Blamed(Vec<String>);
+    impl Worker for Blamed {
+        fn now(&mut self) -> Instant {
+            Instant(0)
+        }
+        fn enter(&mut self, _: &Address, _: &str) {}
+        fn leave(&mut self) {}
+        fn blame(&mut self, task: &str, _: Caller) {
+            self.0.push(task.into());
+        }
+    }
+    let import = |version: u8, closed: &str| {
+        let (mut setup, mut worker) = (Node::new().setup, Blamed::default());
+        let (actor, task) = ("text/2".parse().unwrap(), closed.into());
+        let closure =
+            crate::api::aborts::Closure { actor, task, is_for_players: false, still_runs: false };
+        setup.closures = vec![closure];
+        let dump = format!(r#"{{"actor": "text/1", "version": {version}, "state": "a"}}"#);
+        let dump = serde_json::from_str(&dump).unwrap();
+        let import = crate::api::dumps::Import { dump, replace: true, from_backup: false };
+        super::dump::try_dump(&setup, &mut worker, &import).map(|()| worker.0)
+    };
+    // A state begins with its version.
+    let (old, new) = (b'0', b'1');
+    assert_eq!(import(old, MIGRATE), Err(Halt::Closed(MIGRATE).to_string()));
+    assert_eq!(import(old, "say"), Ok(vec![MIGRATE.into()]));
+    assert_eq!([MIGRATE, LOAD].map(|closed| import(new, closed)), [Ok(vec![]), Ok(vec![])]);
+}
+
+#[test]
 fn a_backups_state_gets_none_of_an_imports_leniency() {
     let is_taken = |from_backup| {
         let dump = r#"{"actor": "text/1", "version": 1, "state": "?"}"#;
