@@ -338,7 +338,7 @@ def text_frame(frame):
 class Socket:
     """A plain, blocking client."""
 
-    def __init__(self, host, subject, port=7442, backend=True, patience=10, **options):
+    def __init__(self, host, subject, port=7442, backend=True, patience=10, hello=(), **options):
         self.socket = socket.create_connection((host, port), patience)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket.sendall(UPGRADE)
@@ -348,7 +348,8 @@ class Socket:
         while b"\r\n\r\n" not in self.data:
             self.data += self.more()
         self.data = self.data.partition(b"\r\n\r\n")[2]
-        self.send(type="hello", token=token(subject, backend=backend, **options))
+        usual = {"type": "hello", "token": token(subject, backend=backend, **options)}
+        self.send(**usual | dict(hello))
         self.welcome = self.receive(time.time() + patience)
 
     def more(self):

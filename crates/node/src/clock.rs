@@ -1,10 +1,14 @@
 //! The clocks that the protocol is handed.
 
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Instant, SystemTime};
 
 use decant_core::time::{self, Now, WallTime};
 
 use crate::tuning::event_loop::STALL_IN_A_READING;
+
+/// How many microseconds the protocol's wall time is ahead of this machine's clock. A process has one node.
+static CORRECTION: AtomicI64 = AtomicI64::new(0);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
@@ -32,6 +36,17 @@ impl Clock {
         Now { instant: self.instant(after), wall }
     }
 
+    /// The time by which tokens, passes and bans expire, for the threads that can't ask the protocol.
+    pub(crate) fn corrected_wall() -> WallTime {
+        WallTime(Self::wall().0.saturating_add_signed(CORRECTION.load(Relaxed)))
+    }
+
+    /// Notes what the protocol has made of a reading.
+    pub(crate) fn note_correction(read: WallTime, corrected: WallTime) {
+        CORRECTION.store(corrected.0.wrapping_sub(read.0).cast_signed(), Relaxed);
+    }
+
+    /// This machine's own clock, right or wrong.
     pub(crate) fn wall() -> WallTime {
         WallTime::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }

@@ -353,6 +353,11 @@ impl View {
     }
 
     /// The subject's ban, which may have ended.
+    /// The subjects that have a ban, be it over or not.
+    pub(crate) fn subjects_of_bans(&self) -> BTreeSet<String> {
+        self.values.keys().filter_map(|key| Some(key.strip_prefix(BAN)?.into())).collect()
+    }
+
     pub(crate) fn ban(&self, subject: &str) -> Option<Ban> {
         self.value(&format!("{BAN}{subject}"))
     }

@@ -46,7 +46,7 @@ struct RoundRecord {
     /// For each dead member, the newest [`ObjectId::written`] in the first listing after its death.
     /// An object with a later one came later, whatever the clocks said.
     spared_until: BTreeMap<NodeId, u32>,
-    /// The cluster's time as it began.
+    /// The cluster's time as it began, or the last round's if its collector didn't know that.
     #[serde(default)]
     time: WallTime,
 }
@@ -277,7 +277,7 @@ impl Round {
         let (listed, members, answered, in_use, retired, unloadable) = Default::default();
         let record = RoundRecord {
             number: cx.random.u64(..),
-            time: cx.clock.time(),
+            time: cx.clock.time().max(Collector::time_of_last_round(cx)),
             ..RoundRecord::default()
         };
         Self {
@@ -461,5 +461,23 @@ impl Round {
                 || (merges && len < small_bytes)
         };
         used.filter(is_worth_it).map(|(object, ..)| object).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::time::Now;
+
+    #[test]
+    fn a_collector_that_lacks_the_time_keeps_that_of_the_last_round() {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let last = RoundRecord { time: WallTime(7), ..RoundRecord::default() };
+        cx.facts_mut().view.apply(vec![records::entry(ROUND.into(), &last)]);
+        assert_eq!(Round::new(cx, BTreeSet::new()).record.time, WallTime(7));
+        cx.clock.set(WallTime(9));
+        assert_eq!(Round::new(cx, BTreeSet::new()).record.time, WallTime(9));
     }
 }

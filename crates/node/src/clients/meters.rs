@@ -98,7 +98,7 @@ impl Meters {
     }
 
     fn count_login(&mut self, payer: Payer) -> Result<(), Refusal> {
-        let (subject, backend) = (payer.at(Clock::wall()), payer.backend);
+        let (subject, backend) = (payer.at(Clock::corrected_wall()), payer.backend);
         let amount =
             LOGINS_PER_CONNECTION.saturating_mul(self.limits.of(backend).connections as u64);
         let (rate, now) = (Rate { amount, per: LOGIN_PERIOD }, self.since_start(Instant::now()));
@@ -147,7 +147,7 @@ impl Meters {
     ) -> Option<Duration> {
         let time = self.since_start(now);
         let meter = self.meters.get_mut(&id)?;
-        let (subject, backend) = (meter.payer.at(Clock::wall()), meter.payer.backend);
+        let (subject, backend) = (meter.payer.at(Clock::corrected_wall()), meter.payer.backend);
         let rate = Rate::per_second(self.limits.of(backend).bytes_per_second);
         let Apart(buckets) =
             &self.subjects.bytes[(usize::from(subject.lot()) * MOST_WINGS) >> u8::BITS];

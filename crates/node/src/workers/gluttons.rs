@@ -17,8 +17,8 @@ use super::{
     thread::{Call, Notes},
     thread_state::{Thread, resident_bytes},
 };
+use crate::process;
 use crate::tuning::workers::GLUTTON_BYTES;
-use crate::{clock::Clock, process};
 
 const NOTE_FILE: &str = "glutton.json";
 
@@ -69,7 +69,9 @@ impl Gluttons {
         let has_killed_nothing =
             kills.zip(kills_for_memory()).is_some_and(|(then, now)| now <= then);
         let cause = if has_killed_nothing { Cause::Unknown } else { Cause::TheCall };
-        (Clock::wall() < abort.at + BAR_LASTS).then_some((actor, abort, cause))
+        // Nobody has corrected this run's clock yet, so it can be compared only with itself.
+        let age = fs::metadata(&self.path).ok()?.modified().ok()?.elapsed().unwrap_or_default();
+        (age < BAR_LASTS).then_some((actor, abort, cause))
     }
 
     pub(super) fn forget(&mut self) {

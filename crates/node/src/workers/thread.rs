@@ -91,7 +91,7 @@ impl Call {
         Abort {
             task: self.culprit().into(),
             player: self.player().map(Into::into),
-            at: Clock::wall(),
+            at: Clock::corrected_wall(),
         }
     }
 
