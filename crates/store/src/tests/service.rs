@@ -205,10 +205,12 @@ fn a_long_log_keeps_only_a_few_files_open() {
 #[test]
 fn an_idle_disk_zeroes_no_spare_file() {
     let folder = tempfile::tempdir().unwrap();
-    let limits = Limits { busy_fill_time: Duration::from_millis(100), ..SMALL };
+    // The first frame follows no pause, so it must be too little of its file to say how busy the disk is.
+    let busy_fill_time = Duration::from_millis(100);
+    let limits = Limits { file_bytes: 256 << 10, busy_fill_time, ..SMALL };
     let mut disk = Disk::open_with(folder.path(), limits).unwrap();
-    for index in FIRST..FIRST + 14 {
-        std::thread::sleep(Duration::from_millis(20));
+    for index in FIRST..FIRST + 62 {
+        std::thread::sleep(Duration::from_millis(5));
         assert!(disk.write(1, index, 0));
     }
     assert_eq!(files(folder.path()).len(), 1);
