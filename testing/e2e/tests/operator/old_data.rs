@@ -46,6 +46,11 @@ fn a_cluster_of_format_12_that_stopped_cleanly_goes_on() -> Result<()> {
     go_on_from(12)
 }
 
+#[test]
+fn a_cluster_of_format_13_that_stopped_cleanly_goes_on() -> Result<()> {
+    go_on_from(13)
+}
+
 /// One actor's turns are in the object store, and the other's only in a log.
 #[test]
 fn a_cluster_of_format_8_with_turns_to_replay_is_left_to_its_release() -> Result<()> {
@@ -94,6 +99,11 @@ fn a_backup_of_format_11_is_restored() -> Result<()> {
 #[test]
 fn a_backup_of_format_12_is_restored() -> Result<()> {
     restore_from(12)
+}
+
+#[test]
+fn a_backup_of_format_13_is_restored() -> Result<()> {
+    restore_from(13)
 }
 
 fn go_on_from(format: u32) -> Result<()> {
