@@ -90,6 +90,7 @@ fn a_node_that_was_given_up_rejoins_in_the_same_process() {
 fn restart_on_a_small_disk(cluster: &Cluster, node: &str) {
     cluster.terminate(node).unwrap();
     let folder = cluster.data_dir(node);
+    fs::create_dir_all(&folder).unwrap();
     let script = format!(r#"mount -t tmpfs -o size=200m small {folder:?} && exec {GAME:?} "$@""#);
     let arguments = ["--map-root-user", "--mount", "sh", "-c", &script, "sh"];
     cluster.restart_with(node, "unshare", &arguments).unwrap();

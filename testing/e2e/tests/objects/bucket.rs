@@ -10,7 +10,7 @@ use std::{
 
 use decant_harness::{
     check,
-    cluster::{Cluster, DirectoryKind, Disk, Plan, StoreKind},
+    cluster::{Cluster, DirectoryKind, Plan, StoreKind},
     eventually,
     raw::RawClient,
 };
@@ -208,7 +208,7 @@ fn a_wrong_address_bucket_or_key_stops_the_start_and_an_outage_stops_only_new_no
     let cluster = start(4);
     let mut player = RawClient::joined(&cluster, "n1", "counter/1");
     assert_eq!(player.ask("add"), Ok(1));
-    cluster.terminate("n4").unwrap();
+    cluster.terminate_keeping_disk("n4").unwrap();
     fs::write(cluster.data_dir("secret"), "open-sesame").unwrap();
     let url = settings(&cluster)["url"].as_str().unwrap().to_owned();
     let cases = [
@@ -231,8 +231,7 @@ fn a_wrong_address_bucket_or_key_stops_the_start_and_an_outage_stops_only_new_no
     cluster.wait_settled().unwrap();
     assert_eq!(player.ask("add"), Ok(2));
 
-    cluster.terminate("n4").unwrap();
-    cluster.set_disk("n4", Disk::Empty).unwrap();
+    assert!(cluster.terminate("n4").unwrap().success());
     let (exit, said) = refusal(&cluster, "name=new");
     assert!(exit == Some(1) && said.contains("no answer in time"), "{exit:?}: {said}");
 }

@@ -51,7 +51,7 @@ fn a_cluster_in_which_no_node_can_serve_is_a_problem() -> Result<()> {
 fn a_node_that_restarts_in_a_loop_is_a_problem_also_between_its_restarts() -> Result<()> {
     let cluster = Cluster::start(embedded(4))?;
     for _ in 0..3 {
-        cluster.terminate("n2")?;
+        cluster.terminate_keeping_disk("n2")?;
         cluster.restart("n2")?;
         cluster.wait_settled()?;
     }

@@ -156,8 +156,16 @@ impl Cluster {
         self.set_disk(node, disk)
     }
 
-    /// Sends SIGTERM, and waits for the node to drain and exit.
+    /// Sends SIGTERM, and waits for the node to drain and exit. An exit with 0 says that nothing needs its disk,
+    /// so that is emptied.
     pub fn terminate(&self, node: &str) -> Result<ExitStatus> {
+        let status = self.terminate_keeping_disk(node)?;
+        self.set_disk(node, if status.success() { Disk::Empty } else { Disk::Kept })?;
+        Ok(status)
+    }
+
+    /// The same for a test of what a node remembers.
+    pub fn terminate_keeping_disk(&self, node: &str) -> Result<ExitStatus> {
         let machine = self.machine(node)?;
         let mut process = machine.lock().runs.current.take().context("it is not running")?;
         // An earlier signal may have ended it, and then its id may be another process's.

@@ -54,7 +54,7 @@ fn a_node_that_keeps_the_old_address_of_a_moved_store_holds_no_actors() -> Resul
     teller.expect_coins(0..200, 2)?;
     expect_outcast(&cluster, "n4")?;
 
-    cluster.terminate("n4")?;
+    cluster.terminate_keeping_disk("n4")?;
     cluster.set_own_settings("n4", &[&moved])?;
     cluster.restart("n4")?;
     cluster.wait_settled()?;
@@ -64,7 +64,7 @@ fn a_node_that_keeps_the_old_address_of_a_moved_store_holds_no_actors() -> Resul
 #[test]
 fn a_node_on_a_copy_of_a_store_in_use_takes_no_actors_until_it_has_the_right_mount() -> Result<()> {
     let cluster = Cluster::start(plan(4))?;
-    cluster.terminate("n4")?;
+    cluster.terminate_keeping_disk("n4")?;
     let crowd = Crowd::start(&cluster)?;
     cluster.set_own_settings("n4", &[&copy_store(&cluster)?])?;
     cluster.restart("n4")?;
@@ -83,7 +83,7 @@ fn a_node_on_a_copy_of_a_store_in_use_takes_no_actors_until_it_has_the_right_mou
 #[test]
 fn a_node_on_a_copy_is_listed_as_drained_only_once_that_was_ordered() -> Result<()> {
     let cluster = Cluster::start(plan(4))?;
-    cluster.terminate("n4")?;
+    cluster.terminate_keeping_disk("n4")?;
     cluster.set_own_settings("n4", &[&copy_store(&cluster)?])?;
     cluster.restart("n4")?;
     eventually(|| {
@@ -109,7 +109,7 @@ fn a_node_whose_folder_is_swapped_for_a_stale_copy_gives_its_actors_up_unharmed(
     let cluster = Cluster::start(plan(4))?;
     let (mount, copy) = (cluster.data_dir("mount"), cluster.data_dir("copy"));
     std::os::unix::fs::symlink(cluster.snapshots_dir(), &mount)?;
-    cluster.terminate("n4")?;
+    cluster.terminate_keeping_disk("n4")?;
     cluster.set_own_settings("n4", &[&format!("snapshots.url=file://{}", mount.display())])?;
     cluster.restart("n4")?;
     cluster.wait_settled()?;
