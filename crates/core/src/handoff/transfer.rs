@@ -32,6 +32,8 @@ pub(crate) struct Transfer {
     followed_at: Instant,
     /// The longest that it has spent on one chunk with images, as it does to log and load a large state.
     longest_load: Duration,
+    /// For how many times the usual span the target may be silent.
+    pub(crate) patience: u32,
 }
 
 impl Transfer {
@@ -50,6 +52,7 @@ impl Transfer {
             image_bytes: 0,
             followed_at: now,
             longest_load: Duration::ZERO,
+            patience: 1,
         };
         transfer.send(cx, ToTarget::Offer(Box::new(offer)));
         transfer.notice(cx, "offered");
@@ -127,7 +130,8 @@ impl Transfer {
 
     pub(crate) fn is_lost(&self, cx: &Context) -> bool {
         let silence = cx.pressure.stretch(LONGEST_TARGET_SILENCE, Duration::ZERO);
-        cx.view.is_dead(self.target) || cx.is_past(self.heard + silence)
+        let times = if self.is_accepted() { self.patience } else { 1 };
+        cx.view.is_dead(self.target) || cx.is_past(self.heard + silence * times)
     }
 
     pub(crate) fn notice(&self, cx: &mut Context, step: &'static str) {

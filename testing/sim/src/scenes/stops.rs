@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use decant_core::api::door::DoorId;
 use decant_core::api::operator::Command;
 
-use super::stage::{KEEPER, SAVED, plan, tell, tell_balanced, tell_with};
+use super::stage::{KEEPER, SAVED, perform, plan, seeds, tell, tell_balanced, tell_with};
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::{Deed, RealTime};
@@ -71,6 +71,66 @@ fn so_does_one_that_stops_in_the_middle_of_a_move() {
             },
         );
     }
+}
+
+const MANY: usize = 16;
+
+/// Stops that many nodes, each with its share, and empties their disks. Once they have started, no message may be
+/// missing.
+fn start_again_on_empty_disks(start: fn(&mut World) -> Verdict) {
+    let story = |world: &mut World| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+        let seats = (0..16).map(|actor| world.sit(actor)).collect::<Result<Vec<_>, _>>()?;
+        world.signal(0..MANY);
+        world.until("the stop", |world| world.running().is_empty())?;
+        (0..MANY).for_each(|host| world.machines[host].disk = Disk::empty(&mut world.rng));
+        start(world)?;
+        let unrecovered = world.unrecovered()?;
+        ensure!(unrecovered.is_none(), Progress, "{unrecovered:?}");
+        seats.into_iter().try_for_each(|seat| world.ask(seat, Deed::Nothing))
+    };
+    for seed in seeds().step_by(5) {
+        let mut plan = Plan { nodes: MANY, actors: 16, ..plan(seed) };
+        plan.config.rebalance = true;
+        let verdict = perform(&mut World::new(plan, Trace::Story), story);
+        verdict.unwrap_or_else(|violation| panic!("\nseed {seed} of this story: {violation:?}"));
+    }
+}
+
+/// All nodes lose the directory before they can take a shard, as if the recoveries had starved it.
+#[test]
+fn recoveries_that_all_targets_decline_add_little_work() {
+    start_again_on_empty_disks(|world| {
+        world.objects.down_until = world.now() + 4 * SECOND;
+        (0..MANY).for_each(|host| world.start(host));
+        world.run_for(2 * SECOND)?;
+        (0..MANY).for_each(|host| world.cut_directory(host, world.now() + 30 * SECOND));
+        world.run_for(20 * SECOND)?;
+        let before = world.count_steps("offered");
+        world.run_for(10 * SECOND)?;
+        let offers = (world.count_steps("offered") - before) as usize;
+        ensure!((1..50 * MANY).contains(&offers), Progress, "{offers} offers were made in 10 s");
+        world.run_for(5 * SECOND)
+    });
+}
+
+/// Until its own next run has come, each dead node is left to those that have. A target is silent while it waits
+/// for the answer to its claim.
+#[test]
+fn nor_do_those_of_nodes_that_start_one_by_one_beside_a_slow_directory() {
+    start_again_on_empty_disks(|world| {
+        world.directory.slow_for_all_but = Some((usize::MAX, 3 * SECOND));
+        let before = world.count_steps("offered");
+        for host in 0..MANY {
+            world.start(host);
+            world.run_for(2 * SECOND)?;
+        }
+        world.run_for(30 * SECOND)?;
+        world.directory.slow_for_all_but = None;
+        let offers = (world.count_steps("offered") - before) as usize;
+        ensure!(offers < 50 * MANY, Progress, "{offers} offers were made");
+        Ok(())
+    });
 }
 
 #[test]

@@ -25,5 +25,10 @@ pub(crate) const RECORDS_PER_LOOK: usize = 256;
 /// When all nodes stop, each has at least this long for its last checkpoint. It waits for recoveries
 /// only while it has more.
 pub(crate) const TIME_FOR_LAST_CHECKPOINTS: Duration = secs(15);
+/// A shard that a busy node has declined is offered again after the time since one last opened, divided by this.
+pub(crate) const WAIT_PER_PAUSE: u32 = 4;
+/// A target that has taken a shard may be silent twice as long as the last one that did so and was given up, but
+/// only this many times the usual span.
+pub(crate) const MOST_PATIENCE: u32 = 16;
 /// A recovery that opens no shard for this long is named as a problem.
 pub(crate) const SLOW_RECOVERY: Duration = secs(10);
