@@ -31,5 +31,21 @@ took as long again. The connection that is given up now makes the two slow reads
 **Test.** `a_drain_ends_though_each_answer_of_the_directory_takes_two_seconds`. Only the case tests the quicker learning.
 
 **Cost.** If an outage follows answers of over 0.8 s, the actors that it catches in a move wait twice that answer's time, which can exceed 2 s.
-Its tester, a model, saw 3.6 s (tried-logs-3). That breaks promise 6, and stays open: with answers of 2 s, no claim can both be answered and be given up within 2 s. The old bug was worse, since it
-paused players again and again, and ended no drain. The test is `known_issue_an_outage_of_a_slow_directory_holds_a_moving_actor_for_two_seconds_at_most`.
+Its tester, a model, saw 3.6 s (tried-logs-3). That breaks promise 6, and was at first left open: with answers of 2 s, no claim can both be answered and be given up within 2 s. The old bug was worse, since it
+paused players again and again, and ended no drain.
+## An outage of a slow etcd held a move's actors too long
+
+That argument was wrong, so tried-logs-3 is mended as far as an outage can be seen. It is true of one write, whose answer is late either way. But an etcd that is only far away
+answers a stream of questions without a pause, and an outage ends that stream at once.
+
+**Fix.** While a claim would get over 1.6 s, a node with a shard to give keeps three empty transactions under way, evenly spaced (`handoff/pulse.rs`). It stops no actor until they have
+been answered for a whole round. After 1.6 s without an answer it asks the target to renounce.
+
+**What was turned down.** A fixed 1.6 s of silence, doubled after each undone claim. An etcd with a slow disk answers in bursts, so each move would have stopped its actors once or twice in vain.
+The first round measures those gaps instead, and half as much again is allowed. Nor would it do to renounce once the driver calls etcd unreachable: the simulator says that soon, but the real driver's deadlines have grown too.
+
+**What stays.** If a working etcd is silent for 2 s at a time, nothing can tell an outage within 2 s. Nor does the source see an outage that only the target has: `known_issue_so_does_one_that_spares_only_the_source`.
+
+**Test.** `an_outage_of_a_slow_directory_holds_a_moving_actor_for_two_seconds_at_most`, whose player waited 4 s without the fix.
+
+**Cost.** With such an etcd, a move begins two answers later, and its source adds three transactions for each answer's time.

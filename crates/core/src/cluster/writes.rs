@@ -162,6 +162,10 @@ impl Writes {
         self.round_trip.timeout().unwrap_or(most).clamp(least, most).max(self.last_answer * 2)
     }
 
+    pub(crate) fn last_answer(&self) -> Duration {
+        self.last_answer
+    }
+
     /// Whether some write has had no answer in that time.
     pub(crate) fn is_one_overdue(&self, tuning: &Tuning, now: Instant) -> bool {
         let mut undecided = self.open.values().filter(|it| !it.is_decided());

@@ -743,19 +743,30 @@ fn a_drain_ends_though_each_answer_of_the_directory_takes_two_seconds() {
 }
 
 #[test]
+fn an_outage_of_a_slow_directory_holds_a_moving_actor_for_two_seconds_at_most() {
+    lose_a_slow_directory_at_a_claim(&[0, 1, 2, 3, 4]);
+}
+
+/// Only the source times the directory's silence.
+#[test]
 #[should_panic(expected = "its player has waited")]
-fn known_issue_an_outage_of_a_slow_directory_holds_a_moving_actor_for_two_seconds_at_most() {
-    tell(|world| {
+fn known_issue_so_does_one_that_spares_only_the_source() {
+    lose_a_slow_directory_at_a_claim(&[0, 2, 3, 4]);
+}
+
+fn lose_a_slow_directory_at_a_claim(hosts: &[usize]) {
+    let story = |world: &mut World| {
         world.place(SAVED, 1)?;
         let seat = world.sit_at(0, SAVED)?;
         world.directory.slow_for_all_but = Some((usize::MAX, 2 * SECOND));
         world.order_drain(1, Command::Drain);
         world.run_for(2 * SECOND)?;
         world.until_step("claiming")?;
-        (0..5).for_each(|host| world.cut_directory(host, world.now() + 10 * SECOND));
+        hosts.iter().for_each(|host| world.cut_directory(*host, world.now() + 10 * SECOND));
         let [wait] = world.longest_waits([seat], 8 * SECOND)?;
         world.directory.slow_for_all_but = None;
         ensure!(wait <= 2 * SECOND, Progress, "its player has waited {wait} µs");
         Ok(())
-    });
+    };
+    tell_with(|_| {}, story);
 }
