@@ -10,6 +10,9 @@ and that may return. The two that answer hold the same bytes in both cases. To g
 - *Going on after some time.* The missing machine may only be cut off, with the one copy of an acknowledged turn.
 - *A mark of a clean shutdown on the disk.* An older disk has its own such mark.
 - *Committing on all three disks, or on three of five.* That mends it, by another design: each slow disk would stop its logs, or each byte would be written five times.
+- *Trusting the rebooted disk if it has all that the third has, and the third was in touch until the end.* An older disk would then have to be from the last moments before the crash. That is unlikely and not impossible, and the loss would be silent.
+- *Judging only the newest segment, once it has a batch.* That is sound, since the older ones then have a known end, and reading them finds any gap. It would help only if the reboot came after the lost machine was replaced and before the next checkpoint,
+  which is a moment unless the store is out. It doesn't help if both go in one loss of power, and wasn't built.
 
 The operator's word is to start a node of the missing one's name with an empty disk.
 

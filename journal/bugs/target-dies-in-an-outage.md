@@ -16,6 +16,9 @@ it is acknowledging turns with its own replicas. Going on would make two owners 
   the window only moves, and every move's pause grows by a round trip. A source that goes on and then dies would also leave the target unable to know that.
 - *A lease on the claim.* A target that can't renew it would stop a shard that it rightly owns, which puts the directory on the path of messages.
 - *Let a majority of three nodes decide the move, in place of the directory.* That would survive this pair of faults. But the brief has the directory's swap decide, and a swap that is late can land after those three have decided otherwise.
+- *Have the target log that it has opened, and let the source veto only that record at the target's replicas.* Outputs wait for a batch anyway, so no move would be slower, and the target's other actors would go on if it lives.
+  But a target that lives can move its log to replicas that know of no veto, also through a proxy. The replicas would have to read batches, and a recovery would have to hand back a shard whose claim has won, which older logs can't be told from.
+  And a target that dies just after that record leaves the same wait, as it does for all its other actors.
 
 Some one message or write makes the target the owner. A source that doesn't know whether that has taken effect must wait for somebody who does.
 
