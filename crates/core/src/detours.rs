@@ -78,6 +78,12 @@ pub(crate) fn send(cx: &mut Context, to: NodeId, traffic: Traffic) {
     }
 }
 
+/// Whether a log could reach that node through a third, which it can't through one that drains.
+pub(crate) fn would_carry_a_log(cx: &Context, to: NodeId) -> Option<bool> {
+    let via = cx.paths.doubts.get(&to)?.working_detour(cx.now.instant)?;
+    Some(stays(cx, via))
+}
+
 /// Returns the traffic that has come by a detour, with its sender.
 pub(crate) fn handle(
     cx: &mut Context,
@@ -91,6 +97,9 @@ pub(crate) fn handle(
                 cx.routes.link_reset(peer);
             }
         }
+        // Its writer would move the log behind this node, which would then be called safe to switch off.
+        DetourMessage::To(_, freight)
+            if matches!(*freight, Freight::ToReplica(_)) && cx.is_cordoned() => {}
         DetourMessage::To(to, freight) => {
             cx.send(to, Traffic::Detour(DetourMessage::From(peer, freight)))
         }

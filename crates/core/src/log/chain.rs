@@ -23,6 +23,7 @@ use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentReco
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
+use crate::detours;
 use crate::ids::{Index, NodeId, SegmentId};
 use crate::load::{Cargo, Urgency};
 use crate::peer::PEER_VERSIONS;
@@ -40,7 +41,7 @@ pub(crate) struct Chain {
     /// The nodes that a link was made to, and that have answered whenever they were asked. Only these
     /// are chosen as replicas.
     linked: BTreeSet<NodeId>,
-    has_a_far_replica: bool,
+    leaves_a_working_replica: bool,
     /// Since when the log has wanted another replica, and who has yet to answer its search for one.
     searching: TrueSince,
     asked: BTreeSet<NodeId>,
@@ -50,7 +51,7 @@ pub(crate) struct Chain {
     holds_up_a_drain: TrueSince,
     /// When a slow node was last tried again early, for a drain.
     pardoned_at: Instant,
-    /// The replicas that other nodes have asked it to replace while it lacked the directory.
+    /// The replicas that other nodes have asked it to replace while it lacked the directory, or that are stranded.
     unwanted: BTreeSet<NodeId>,
     /// The replicas that are about to stop without a drain, or have done so.
     stopping: BTreeSet<NodeId>,
@@ -72,7 +73,7 @@ impl Chain {
             mark: (cx.now.instant, Index(0)),
             laggards: Laggards::default(),
             linked: BTreeSet::new(),
-            has_a_far_replica: false,
+            leaves_a_working_replica: false,
             searching: TrueSince::default(),
             asked: BTreeSet::new(),
             linking: TrueSince::default(),
@@ -175,7 +176,10 @@ impl Chain {
     /// Each try adds a segment, so a detour is tried only once the log has been trimmed to one.
     fn reaches(&self, cx: &Context, node: NodeId) -> bool {
         let may_go_far = self.is_replica(node) || self.record.segments.len() == 1;
-        self.linked.contains(&node) || (may_go_far && cx.paths.has_detour(node, cx.now.instant))
+        match detours::would_carry_a_log(cx, node) {
+            Some(would) => would && (may_go_far || self.linked.contains(&node)),
+            None => self.linked.contains(&node),
+        }
     }
 
     /// The draining nodes that dropping the older segments would let go. One that has restarted counts
@@ -236,10 +240,32 @@ impl Chain {
             && lasting.count() <= cx.config.replicas / 2
     }
 
+    /// A writer that has the directory will hear of that replica's death, and replace it then.
+    pub(crate) fn note_stranded(&mut self, cx: &mut Context, replica: NodeId) {
+        if !cx.view.reachable && replica != cx.me.id {
+            self.unwanted.insert(replica);
+            cx.peers.note_failure(replica, Cargo::Replica, cx.now.instant);
+        }
+    }
+
+    /// Whether each segment has two replicas elsewhere that nobody has called dead or about to go.
+    pub(crate) fn can_be_recovered_elsewhere(&self, cx: &Context) -> bool {
+        let is_help = |it: &&ReplicaRecord| {
+            it.id != cx.me.id
+                && !self.unwanted.contains(&it.id)
+                && cx.view.member(it.id).is_some_and(Member::is_working)
+        };
+        self.segments().all(|segment| segment.replicas.iter().filter(is_help).count() >= 2)
+    }
+
     /// The replicas of all segments that the directory lists, or is about to.
     pub(crate) fn keepers(&self) -> impl Iterator<Item = &ReplicaRecord> {
+        self.segments().flat_map(|segment| &segment.replicas)
+    }
+
+    fn segments(&self) -> impl Iterator<Item = &SegmentRecord> {
         let records = self.pending.iter().map(|(_, record)| record).chain([&self.record]);
-        records.flat_map(|record| &record.segments).flat_map(|segment| &segment.replicas)
+        records.flat_map(|record| &record.segments)
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -419,9 +445,13 @@ impl Chain {
     /// Opens the links to the best replicas, and chooses among those that work. Only a repair doesn't wait for that.
     /// The links that happen to exist often lead to draining nodes or into one zone, and such a segment is replaced at once.
     fn choose_among_the_linked(&mut self, cx: &mut Context) -> Option<Choice> {
-        // Other links may be cut too, so a detour that works is left only for a node that has answered since.
-        let is_far = self.replicas().iter().any(|it| cx.paths.has_detour(it.id, cx.now.instant));
-        if !std::mem::replace(&mut self.has_a_far_replica, is_far) && is_far {
+        // Links may be cut unnoticed, so a replica that works is left only for a node that has answered since.
+        let is_to_be_left = |it: &ReplicaRecord| {
+            self.urgency_of(cx, it.id) == Urgency::Awaited
+                || cx.paths.has_detour(it.id, cx.now.instant)
+        };
+        let leaves_one = self.replicas().iter().any(is_to_be_left);
+        if !std::mem::replace(&mut self.leaves_a_working_replica, leaves_one) && leaves_one {
             self.linked = self
                 .linked
                 .iter()
@@ -431,7 +461,8 @@ impl Chain {
         }
         let best = choice::best(cx, &cx.me, |_| true);
         let others = best.replicas[1..].iter().map(|it| it.id);
-        let unlinked = Vec::from_iter(others.filter(|it| !self.linked.contains(it)));
+        let is_linked = |it: &NodeId| self.linked.contains(it) && self.reaches(cx, *it);
+        let unlinked = Vec::from_iter(others.filter(|it| !is_linked(it)));
         self.linking.note(cx.now.instant, !unlinked.is_empty());
         if unlinked.is_empty() {
             return Some(best);

@@ -51,15 +51,18 @@ impl Node {
     }
 
     /// Without the store its actors stop, and without the directory they can't leave. Only a recovery frees
-    /// them, and nobody gives up a node that answers.
+    /// them, and nobody gives up a node that answers. Its next run can't join, so its disk helps no recovery.
     fn restart_if_stranded(&mut self) {
         let Self { cx, liveness, log, stranded, .. } = self;
         let is_alone = !cx.view.reachable && liveness.neighbour_with_directory().is_some();
         stranded.note(cx.now.instant, is_alone && cx.store.is_lacking);
+        if !(is_alone && cx.store.is_lacking && cx.config.self_emptying) {
+            return;
+        }
+        self.replica.warn_writers(cx, Traffic::Stranded);
         if stranded.has_lasted(STRANDED_FOR, cx.now.instant)
             && log.is_over_its_limit(cx)
-            && cx.config.self_emptying
-            && cx.view.member(cx.me.id).is_some_and(|me| can_be_recovered(cx, me))
+            && self.chain.can_be_recovered_elsewhere(cx)
         {
             cx.restart(RestartReason::Stranded);
         }
@@ -139,13 +142,6 @@ impl Node {
             commit_us: vitals.commit.as_micros() as u64,
         }
     }
-}
-
-/// Whether each segment of its log has two living replicas elsewhere. Its own is no help while it can't join.
-fn can_be_recovered(cx: &Context, me: &Member) -> bool {
-    let is_help = |id| id != me.id() && cx.view.member(id).is_some_and(Member::is_working);
-    let mut segments = me.record.segments.iter();
-    segments.all(|it| it.replicas.iter().filter(|replica| is_help(replica.id)).count() >= 2)
 }
 
 fn well_peers(cx: &Context) -> impl Iterator<Item = &Member> {

@@ -125,6 +125,7 @@ impl Node {
             Traffic::Committed(writer, batch) => self.replica.witness(cx, writer, batch),
             Traffic::Renewed(segment, until) => log.take_renewal(segment, Instant(until)),
             Traffic::Stopping => self.chain.note_stopping(from),
+            Traffic::Stranded => self.chain.note_stranded(cx, from),
             Traffic::Sealed(writer, response) => {
                 self.recovery.take_seal_response(cx, from, writer, response)
             }

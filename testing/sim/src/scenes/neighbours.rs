@@ -506,6 +506,33 @@ fn the_actors_of_a_node_without_the_store_or_the_directory_go_on() {
     tell_with(limit_the_log, |world| fill_the_log_of_n2(world, lose_the_store_and_the_directory));
 }
 
+/// A node that has restarted can't join, so its disk helps no recovery. Either log may be the first that is full.
+#[test]
+fn so_do_those_of_two_such_nodes_though_one_keeps_the_others_log() {
+    for (after, pause) in [(0, 0), (3, 3 * SECOND)] {
+        tell_with(limit_the_log, |world| {
+            let hosts = [2, world.ring_after(2)[after]];
+            let door = world.ring_after(2)[1];
+            let mut seats = Vec::new();
+            for (actor, host) in [BULKY, KEEPER].into_iter().zip(hosts) {
+                world.place(actor, host)?;
+                seats.push(world.sit_at(door, actor)?);
+            }
+            hosts.iter().for_each(|it| lose_the_store_and_the_directory(&mut world.machines[*it]));
+            world.run_for(60 * SECOND)?;
+            for seat in &seats {
+                for _ in 0..40 {
+                    world.send_from(*seat, Deed::bulk())?;
+                    world.run_for(SECOND / 1000)?;
+                }
+                world.run_for(pause)?;
+            }
+            world.run_for(10 * SECOND)?;
+            require_answers(world, &seats)
+        });
+    }
+}
+
 #[test]
 fn a_node_that_can_upload_only_tiny_objects_gives_its_actors_away() {
     tell_with(limit_the_log, |world| {
@@ -588,6 +615,24 @@ fn a_sleeper_wakes_soon_though_its_node_uses_a_slow_member_of_the_store() {
         let took = (world.now() - began) / MILLISECOND;
         ensure!(took < 1500, Progress, "it took {took} ms");
         world.machines[2].gets_take = 0;
+        Ok(())
+    });
+}
+
+/// No neighbour reads an index for a coordinator.
+#[test]
+#[should_panic(expected = "its player has waited")]
+fn known_issue_a_recovery_is_quick_though_its_coordinator_uses_a_slow_member_of_the_store() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let coordinator = world.ring_after(1)[0];
+        let seat = world.sit_at(coordinator, SAVED)?;
+        world.run_for(SECOND)?;
+        world.machines[coordinator].gets_take = 4 * SECOND;
+        world.power_off(1)?;
+        let [wait] = world.longest_waits([seat], 20 * SECOND)?;
+        world.machines[coordinator].gets_take = 0;
+        ensure!(wait < 5 * SECOND, Progress, "its player has waited {wait} µs");
         Ok(())
     });
 }

@@ -951,6 +951,36 @@ fn a_drain_waits_and_says_why_while_a_writer_reaches_no_substitute() {
     );
 }
 
+#[test]
+fn so_it_does_while_a_writer_reaches_the_others_only_through_the_draining_node() {
+    [0, 10 * SECOND].into_iter().for_each(drain_the_only_peer_of_a_writer);
+}
+
+fn drain_the_only_peer_of_a_writer(after: Micros) {
+    let story = |world: &mut World| {
+        let Writer { id, replicas: [bridge, _], seat } = world.writer()?;
+        world.stand_up(seat)?;
+        let seat = world.sit_at(1, SAVED)?;
+        for host in world.ring_after(1).into_iter().filter(|host| *host != bridge) {
+            world.cut(1, host, 3600 * SECOND);
+            world.cut(host, 1, 3600 * SECOND);
+        }
+        world.longest_waits([seat], after)?;
+        world.order_drain(bridge, Command::Drain);
+        let [wait] = world.longest_waits([seat], 20 * SECOND)?;
+        ensure!(wait < SECOND, Undisturbed, "its player has waited {wait} µs");
+        let drain = world.drain_status(bridge)?;
+        let names_n1 = drain.blocked.as_ref().is_some_and(|it| it.contains("log of n1"));
+        ensure!(!drain.safe && names_n1, Progress, "{drain:?}");
+        ensure!(!world.directory.has_given_up(id), Undisturbed, "n1 is given up");
+
+        world.heal()?;
+        world.until_safe(bridge, 100 * SECOND)?;
+        require_three_replicas(world, id, bridge)
+    };
+    tell_with(|_| {}, story);
+}
+
 /// The log would go back and forth between the two, and never reach either.
 #[test]
 fn a_log_is_trimmed_though_its_writer_reaches_neither_of_two_draining_nodes() {
