@@ -6,7 +6,7 @@
 //! is answered. Each change of the way is like a new link: what is unacknowledged is sent again. So a
 //! node that is only slow must start none.
 //!
-//! The collector of garbage needs every node's answer, and takes detours too. Logs and handoffs choose
+//! The collector of garbage needs every node's answer, and an upload most witnesses', so they take detours too. Logs and handoffs choose
 //! another node. A log takes one only if it would else have a replica too few, or hold a drain up.
 
 use std::time::Duration;
@@ -119,6 +119,7 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
         Freight::Door(ownership, message) => return Some(Traffic::Door(ownership, message)),
         Freight::Announcement(announcement) => return Some(Traffic::Announcement(announcement)),
         Freight::Garbage(message) => return Some(Traffic::Garbage(message)),
+        Freight::Proof(message) => return Some(Traffic::Proof(message)),
         Freight::Committed(writer, batch) => return Some(Traffic::Committed(writer, batch)),
         Freight::ToReplica(message) => return Some(Traffic::ToReplica(message)),
         Freight::ToWriter(id, message, room) => return Some(Traffic::ToWriter(id, message, room)),

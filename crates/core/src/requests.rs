@@ -16,7 +16,8 @@ use crate::api::tuning::objects::{
 use crate::stored::ObjectId;
 use crate::time::Instant;
 
-const UNPROVEN: &str = "this node has not proved that it shares the store of the others";
+pub(crate) const UNPROVEN: &str = "this node has not proved that it shares the store of the others";
+const UNSEEN: &str = "too few other nodes say that they see what this node has stored";
 const NOT_BORROWED: &str = "this node lacks the object store, and no neighbour has read it";
 
 /// A request for a part of an object.
@@ -30,6 +31,8 @@ struct Open {
     /// Why the last try failed, and when to make the next unless that is under way.
     failure: Option<String>,
     retry_at: Instant,
+    /// Whether it is an upload that the store has taken, and that waits for others to see it.
+    is_unseen: bool,
 }
 
 #[derive(Debug, Default)]
@@ -80,7 +83,7 @@ impl Requests {
         self.made += 1;
         let may_go = self.is_proven || !needs_proof;
         let retry_at = if may_go { Instant::NEVER } else { since };
-        let open = Open { request, needs_proof, since, failure: None, retry_at };
+        let open = Open { request, needs_proof, since, failure: None, retry_at, is_unseen: false };
         self.open.insert(RequestId(self.made), open);
         (RequestId(self.made), may_go)
     }
@@ -189,6 +192,7 @@ impl Requests {
                     (self.read_at, self.unreadable_since) = (now, None);
                 }
                 if let (ObjectRequest::Put { key, .. }, true) = (&open.request, open.needs_proof) {
+                    (open.failure, open.is_unseen) = (None, true);
                     return self.unseen.push((id, key.clone()));
                 }
                 self.open.remove(&id);
@@ -201,7 +205,11 @@ impl Requests {
         if is_get && !open.needs_proof {
             self.unreadable_since.get_or_insert(now);
         }
-        (open.failure, open.retry_at) = (Some(failure), now + STORE_RETRY);
+        (open.failure, open.retry_at, open.is_unseen) = (Some(failure), now + STORE_RETRY, false);
+    }
+
+    pub(crate) fn is_unseen(&self, id: RequestId) -> bool {
+        self.open.get(&id).is_some_and(|it| it.is_unseen)
     }
 
     /// Ends an upload that is taken to be in the cluster's store.
@@ -287,7 +295,7 @@ impl Requests {
 
     /// For how long it has been asked anything, and has answered nothing.
     pub(crate) fn silent_for(&self, now: Instant) -> Duration {
-        let oldest = self.open.values().next();
+        let oldest = self.open.values().find(|it| !it.is_unseen);
         oldest.map_or(Duration::ZERO, |open| now.since(open.since.max(self.answered_at)))
     }
 
@@ -305,10 +313,11 @@ impl Requests {
                 matches!(it.request, ObjectRequest::List { .. } | ObjectRequest::Delete { .. });
             !(has_steps && self.is_proven)
         };
-        let waited =
-            self.open.values().find(is_one_step).map_or(Duration::ZERO, |it| now.since(it.since));
+        let oldest = self.open.values().find(is_one_step);
+        let waited = oldest.map_or(Duration::ZERO, |it| now.since(it.since));
         let failure = self.open.values().find_map(|open| open.failure.clone());
         let silence = || match self.is_proven {
+            true if oldest.is_some_and(|it| it.is_unseen) => UNSEEN.into(),
             true => format!("no answer for {} s", waited.as_secs()),
             false => UNPROVEN.into(),
         };

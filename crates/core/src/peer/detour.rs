@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::door::DoorMessage;
 use super::log::{ToLeader, ToReplica};
-use super::store::GarbageMessage;
+use super::store::{GarbageMessage, ProofMessage};
 use super::{Announcement, Traffic};
 use crate::api::disk::Room;
 use crate::api::door::Ownership;
@@ -45,6 +45,8 @@ pub(crate) enum Freight {
     /// These two go this way only if a log has no other replica left.
     ToReplica(ToReplica),
     ToWriter(SegmentId, ToLeader, Room),
+    /// Only the questions for which an upload has had to wait, and answers. No mail waits for a witness that isn't needed.
+    Proof(ProofMessage),
 }
 
 impl Traffic {
@@ -57,6 +59,7 @@ impl Traffic {
                 | Self::Door(..)
                 | Self::Announcement(_)
                 | Self::Garbage(_)
+                | Self::Proof(ProofMessage::Look { is_repeat: true, .. } | ProofMessage::Seen(..))
                 | Self::Committed(..)
         )
     }
@@ -70,6 +73,7 @@ impl Traffic {
             Self::Door(ownership, message) => Freight::Door(ownership, message),
             Self::Announcement(announcement) => Freight::Announcement(announcement),
             Self::Garbage(message) => Freight::Garbage(message),
+            Self::Proof(message) => Freight::Proof(message),
             Self::Committed(writer, batch) => Freight::Committed(writer, batch),
             Self::ToReplica(message) => Freight::ToReplica(message),
             Self::ToWriter(segment, message, room) => Freight::ToWriter(segment, message, room),

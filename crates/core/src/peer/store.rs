@@ -33,7 +33,10 @@ pub(crate) enum GarbageAnswer {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ProofMessage {
     /// The sender has written the challenge with this number. It asks until it has a verdict.
-    Challenge { number: u32, is_proven: bool },
+    Challenge {
+        number: u32,
+        is_proven: bool,
+    },
     /// What the witness has found so far. It says that they share once its receipt is stored.
     Answer(u32, Testimony),
     /// A proven witness that can't reach the store names the last objects that it knows to be there.
@@ -41,13 +44,27 @@ pub(crate) enum ProofMessage {
     /// The store refuses the sender's uploads. It wants to know whether it takes the receiver's.
     Doubt,
     /// The sender has just stored the object with this key, and numbers its question.
-    Look(u64, String),
-    /// Whether the sender's store has that object, if it could look.
-    Seen(u64, Option<bool>),
+    Look {
+        number: u64,
+        key: String,
+        is_repeat: bool,
+    },
+    Seen(u64, Sight),
     /// The sender can't upload so many bytes at once. It wants to know whether the receiver can.
     TryToStore(u64),
     /// The sender has just done so.
     Stored(u64),
+}
+
+/// What a node says of an object that another has stored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Sight {
+    Found,
+    Missing,
+    /// The store has failed all its reads for some time.
+    NoStore,
+    /// It has yet to prove that its store is the cluster's, so it has no say.
+    Unproven,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -21,8 +21,8 @@ pub(crate) struct Objects {
     copies: Vec<(Vec<Host>, BTreeMap<String, Bytes>)>,
     /// In a story, the machine that was given its copy while it ran, until it begins a new proof.
     pub(crate) remounted: Option<Host>,
-    /// The same, if nothing tells it so. It may use the copy, and must lose nothing by that.
-    pub(crate) swapped: Option<Host>,
+    /// Those that nothing tells so. They may use the copy, and must lose nothing by that.
+    pub(crate) swapped: Vec<Host>,
     /// The objects whose reads fail, and those that can't be deleted.
     pub(crate) unreadable: BTreeSet<String>,
     pub(crate) undeletable: BTreeSet<String>,
@@ -172,7 +172,7 @@ impl World {
         }
         // A proof also looks for a witness's last write. No other read is of a single byte.
         let is_look = matches!(&request, ObjectRequest::Get { range, .. } if *range == Some(0..1));
-        let is_swapped = self.objects.swapped == Some(host);
+        let is_swapped = self.objects.swapped.contains(&host);
         ensure!(
             is_of_proof(&request) || is_look || is_swapped,
             Garbage,

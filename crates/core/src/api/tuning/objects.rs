@@ -72,9 +72,10 @@ pub(crate) const TRIAL_WITNESSES: usize = 2;
 pub(crate) const PROVE_EVERY: Duration = secs(30);
 /// The time between two proofs of a node that the store has refused for so long, or that doubts it and is unproven.
 pub(crate) const PROVE_AGAIN_AFTER: Duration = secs(2);
-/// How many neighbours look for each upload, and how long it waits for the first to see it.
-pub(crate) const LOOKERS: usize = 2;
-pub(crate) const SEEN_WITHIN: Duration = ms(500);
+/// How many neighbours must all see an upload, to stand in for the witnesses.
+pub(crate) const LOOKERS: usize = 3;
+/// The witnesses are asked for an upload this long after the first neighbour's answer, and then this often.
+pub(crate) const LOOK_AGAIN_AFTER: Duration = ms(500);
 /// How many nodes' verdicts on the store count.
 pub(crate) const WITNESSES: usize = 5;
 /// Actors remember closed streams of letters until old checkpoints are collected, but for no longer than

@@ -14,6 +14,7 @@
 //! for those, since a listing grows with the cluster.
 
 mod look;
+mod looker;
 mod probe;
 mod sightings;
 mod trial;
@@ -23,6 +24,7 @@ mod witness;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::look::Look;
+use self::looker::Looker;
 use self::probe::Probe;
 use self::sightings::Sightings;
 use self::trial::Trials;
@@ -36,7 +38,7 @@ use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
-use crate::peer::store::{ProofMessage, Testimony};
+use crate::peer::store::{ProofMessage, Sight, Testimony};
 use crate::stored::ObjectId;
 use crate::time::Instant;
 
@@ -96,10 +98,15 @@ pub(crate) struct Proof {
     last_objects: Vec<ObjectId>,
     /// If the last verdict was against this node, the names of those that don't share its store.
     apart_from: Option<String>,
+    /// Whether it was proven until then. Its store may be the true one, so its silence counts against uploads to the other.
+    was_outvoted: bool,
+    /// Whether it and another node have disagreed on an upload since its last proof began.
+    is_disputed: bool,
     witness: Witness,
     probe: Probe,
     trials: Trials,
     sightings: Sightings,
+    looker: Looker,
 }
 
 impl Proof {
@@ -119,10 +126,13 @@ impl Proof {
             newest: None,
             last_objects: Vec::new(),
             apart_from: None,
+            was_outvoted: false,
+            is_disputed: false,
             witness: Witness::default(),
             probe: Probe::Resting,
             trials: Trials::default(),
             sightings: Sightings::default(),
+            looker: Looker::default(),
         }
     }
 
@@ -193,8 +203,12 @@ impl Proof {
             ProofMessage::Doubt => self.doubt(cx),
             ProofMessage::TryToStore(bytes) => self.begin_trial(cx, from, bytes),
             ProofMessage::Stored(bytes) => self.trials.hear(from, bytes),
-            ProofMessage::Look(number, key) => self.sightings.look(cx, from, number, key),
-            ProofMessage::Seen(number, seen) => self.sightings.hear(cx, from, number, seen),
+            ProofMessage::Look { .. } if self.was_outvoted => {}
+            ProofMessage::Look { number, key, .. } => self.looker.look(cx, (from, number), key),
+            ProofMessage::Seen(number, sight) => {
+                self.is_disputed |= sight == Sight::Missing;
+                self.sightings.hear(cx, from, number, sight);
+            }
             ProofMessage::Answer(number, _) | ProofMessage::LastWrites(number, _)
                 if number != self.number || !matches!(self.step, Step::Asking) => {}
             ProofMessage::LastWrites(..) if cx.store.is_proven => {}
@@ -251,13 +265,14 @@ impl Proof {
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         self.sightings.advance(cx);
-        if self.sightings.is_disputed {
+        self.is_disputed |= self.looker.advance(cx);
+        if self.is_disputed {
             self.due = self.due.min(self.began + PROVE_AGAIN_AFTER);
         }
         let is_busy = !matches!(self.step, Step::Resting | Step::Asking);
         let is_due = cx.is_past(self.due) || cx.store.was_replaced;
         if !is_busy && is_due && cx.view.member(cx.me.id).is_some() {
-            (cx.store.was_replaced, self.sightings.is_disputed) = (false, false);
+            (cx.store.was_replaced, self.is_disputed) = (false, false);
             // A proven witness must not be outvoted for answering last this time.
             let proven = Vec::from_iter(self.heard.extract_if(.., |_, it| it.is_proven));
             self.forget_answers(cx);
@@ -356,6 +371,7 @@ impl Proof {
         if let Some(problem) = self.problem().filter(|_| !had_failed) {
             cx.warn(problem);
         }
+        self.was_outvoted = self.has_failed() && (self.was_outvoted || cx.store.is_proven);
         cx.store.is_proven = !self.has_failed();
         cx.repeat_requests();
         self.forget_answers(cx);

@@ -1,105 +1,141 @@
-//! An upload counts only once a neighbour has seen it.
+//! An upload counts only once other nodes have seen it.
 //!
 //! Nothing tells a node that its bucket's name now leads to a copy. Until its next proof it would store checkpoints
-//! there, and trim the log that has the same turns. Neighbours that are silent or lack the store hold no upload up for long,
-//! so only a second fault lets one through unseen.
+//! there, and trim the log that has the same turns. The cluster's store is the one that most witnesses have, so an
+//! upload waits until most of them have seen it, however long that takes. In a large cluster that would be too
+//! much work for so few. There they are asked only if the node's neighbours don't all see it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::api::objects::{ObjectError, ObjectRequest, RequestId};
-use crate::api::tuning::objects::{LOOKERS, SEEN_WITHIN};
+use super::verdict::witnesses;
+use crate::api::objects::{ObjectError, RequestId};
+use crate::api::tuning::objects::{LOOK_AGAIN_AFTER, LOOKERS, STORE_AWAY_AFTER, WITNESSES};
+use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
-use crate::peer::store::ProofMessage;
+use crate::peer::store::{ProofMessage, Sight};
+use crate::requests::UNPROVEN;
 use crate::time::Instant;
 
 struct Unseen {
     upload: RequestId,
-    awaited: Vec<NodeId>,
-    missed_by: Option<NodeId>,
-    deadline: Instant,
+    key: String,
+    /// The neighbours that may stand in for the witnesses. There are enough of them, or none.
+    lookers: Vec<NodeId>,
+    heard: BTreeMap<NodeId, Sight>,
+    /// When the witnesses are next asked.
+    ask_at: Instant,
 }
 
+/// This node's questions, by their numbers.
 #[derive(Default)]
 pub(super) struct Sightings {
-    /// This node's questions, by their numbers.
     unseen: BTreeMap<u64, Unseen>,
     asked: u64,
-    /// Its reads for the questions of others.
-    looks: Vec<(RequestId, NodeId, u64)>,
-    /// Whether it and a neighbour have disagreed on an object since its last proof began.
-    pub(super) is_disputed: bool,
 }
 
 impl Sightings {
-    pub(super) fn look(&mut self, cx: &mut Context, asker: NodeId, number: u64, key: String) {
-        if cx.store.is_proven && cx.store.silent_for(cx.now.instant) < SEEN_WITHIN {
-            let get = cx.request(ObjectRequest::Get { key, range: Some(0..1) });
-            self.looks.push((get, asker, number));
-        } else {
-            cx.send(asker, Traffic::Proof(ProofMessage::Seen(number, None)));
-        }
-    }
-
-    pub(super) fn hear(&mut self, cx: &mut Context, from: NodeId, number: u64, seen: Option<bool>) {
-        self.is_disputed |= seen == Some(false);
+    pub(super) fn hear(&mut self, cx: &mut Context, from: NodeId, number: u64, sight: Sight) {
         let Some(unseen) = self.unseen.get_mut(&number) else { return };
-        unseen.awaited.retain(|it| *it != from && seen != Some(true));
-        if let Some(is_seen) = seen {
-            unseen.missed_by = (!is_seen).then_some(from);
-        }
-        self.conclude(cx);
+        unseen.heard.insert(from, sight);
+        unseen.ask_at = unseen.ask_at.min(cx.after(LOOK_AGAIN_AFTER));
+        cx.wake_now();
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) {
         for (upload, key) in std::mem::take(&mut cx.store.unseen) {
-            let (awaited, deadline) = (lookers(cx), cx.after(SEEN_WITHIN));
+            let (lookers, heard) = (lookers(cx), BTreeMap::from([(cx.me.id, Sight::Found)]));
+            // A store that is slow for all neighbours is no reason to burden the witnesses.
+            let is_large = cx.view.totals.living > WITNESSES && !lookers.is_empty();
+            let patience = if is_large { STORE_AWAY_AFTER } else { LOOK_AGAIN_AFTER };
             self.asked += 1;
-            for &node in &awaited {
-                cx.send(node, Traffic::Proof(ProofMessage::Look(self.asked, key.clone())));
-            }
-            self.unseen.insert(self.asked, Unseen { upload, awaited, missed_by: None, deadline });
+            let unseen = Unseen { upload, key, lookers, heard, ask_at: cx.after(patience) };
+            let others = if is_large { Vec::new() } else { witnesses(cx) };
+            unseen.ask(cx, self.asked, others, false);
+            self.unseen.insert(self.asked, unseen);
         }
-        self.conclude(cx);
-        self.looks.retain(|&(get, asker, number)| {
-            let seen = cx.store.reply(get).map(|reply| reply.is_some());
-            let goes_on = seen.is_none() && !cx.store.is_failing(get);
-            if !goes_on {
-                cx.store.abandon(get);
-                self.is_disputed |= seen == Some(false);
-                cx.send(asker, Traffic::Proof(ProofMessage::Seen(number, seen)));
-            }
-            goes_on
-        });
-    }
-
-    fn conclude(&mut self, cx: &mut Context) {
-        let now = cx.now.instant;
-        for (_, it) in
-            self.unseen.extract_if(.., |_, it| it.awaited.is_empty() || now >= it.deadline)
-        {
-            match it.missed_by {
-                None => cx.store.confirm_upload(it.upload),
-                Some(node) => {
-                    let why =
-                        format!("{} doesn't find what this node has stored", cx.view.name(node));
-                    cx.store.handle(it.upload, Err(ObjectError::Unavailable(why)), now);
-                }
-            }
-            cx.wake_now();
-        }
+        self.unseen.retain(|number, unseen| unseen.goes_on(cx, *number));
     }
 }
 
-/// Those of other zones come first, since a zone's machines may all be led to one copy.
+impl Unseen {
+    fn goes_on(&mut self, cx: &mut Context, number: u64) -> bool {
+        if !cx.store.is_unseen(self.upload) {
+            return false;
+        }
+        if !cx.store.is_proven {
+            return self.fail(cx, UNPROVEN.into());
+        }
+        let has_found = |node: &NodeId| self.heard.get(node) == Some(&Sight::Found);
+        let is_seen = (!self.lookers.is_empty() && self.lookers.iter().all(has_found))
+            || are_most(witnesses(cx).iter().map(|it| self.heard.get(it).copied()));
+        if is_seen {
+            cx.store.confirm_upload(self.upload);
+            cx.wake_now();
+            return false;
+        }
+        if !cx.is_past(self.ask_at) {
+            return true;
+        }
+        if let Some((&node, _)) = self.heard.iter().find(|(_, it)| **it == Sight::Missing) {
+            let why = format!("{} doesn't find what this node has stored", cx.view.name(node));
+            return self.fail(cx, why);
+        }
+        self.ask(cx, number, witnesses(cx), true);
+        self.ask_at = cx.after(LOOK_AGAIN_AFTER);
+        true
+    }
+
+    /// Asks the lookers, and these `others`.
+    fn ask(&self, cx: &mut Context, number: u64, others: Vec<NodeId>, is_repeat: bool) {
+        let nodes = BTreeSet::from_iter(others.into_iter().chain(self.lookers.clone()));
+        for node in nodes.into_iter().filter(|it| self.heard.get(it) != Some(&Sight::Found)) {
+            let key = self.key.clone();
+            cx.send(node, Traffic::Proof(ProofMessage::Look { number, key, is_repeat }));
+        }
+    }
+
+    /// Has it stored again, since the name may lead to the cluster's store by then.
+    fn fail(&self, cx: &mut Context, why: String) -> bool {
+        cx.store.handle(self.upload, Err(ObjectError::Unavailable(why)), cx.now.instant);
+        false
+    }
+}
+
+/// Whether most witnesses have found an object, by what each has said. Half will do if the store fails all the
+/// others, or one node without the store would stop a cluster of two.
+fn are_most(sights: impl Iterator<Item = Option<Sight>>) -> bool {
+    let sights = Vec::from_iter(sights.filter(|it| *it != Some(Sight::Unproven)));
+    let count = |sight| sights.iter().filter(|it| **it == Some(sight)).count();
+    let found = count(Sight::Found);
+    2 * found > sights.len() || (2 * found == sights.len() && count(Sight::NoStore) == found)
+}
+
+/// Those of other zones come first, since a zone's machines may all be led to one copy. A node without the directory
+/// may not know them, and all the witnesses in its view may be gone.
 fn lookers(cx: &Context) -> Vec<NodeId> {
-    let mut neighbours = Vec::from_iter(cx.pinging().filter_map(|it| cx.view.member(it)));
-    neighbours.sort_by_key(|it| (!it.is_well(), it.identity().zone == cx.me.zone));
-    neighbours
-        .into_iter()
-        .map(|it| it.id())
-        .filter(|it| !cx.view.is_dead(*it))
-        .take(LOOKERS)
-        .collect()
+    let mut neighbours = Vec::from_iter(cx.pinging().filter(|it| !cx.view.is_dead(*it)));
+    let rank = |it: &Member| (!it.is_well(), it.identity().zone == cx.me.zone);
+    neighbours.sort_by_key(|it| cx.view.member(*it).map_or((false, true), rank));
+    let needed = LOOKERS.min(cx.view.totals.living.saturating_sub(1));
+    neighbours.get(..needed).unwrap_or_default().to_vec()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_witness_that_has_found_an_upload_speaks_for_it() {
+        use Sight::{Found, Missing, NoStore, Unproven};
+        let counts = |said: &[Sight], silent| {
+            are_most(said.iter().copied().map(Some).chain(std::iter::repeat_n(None, silent)))
+        };
+        assert!(counts(&[Found], 0) && counts(&[Found, Found], 1) && counts(&[Found; 3], 2));
+        assert!(!counts(&[Found], 1) && !counts(&[Found, Found], 2) && !counts(&[Found, Found], 3));
+        assert!(!counts(&[Found, Missing], 0) && !counts(&[Found, Found, Missing, NoStore], 0));
+        assert!(counts(&[Found, NoStore], 0) && !counts(&[Found, NoStore, NoStore], 0));
+        assert!(counts(&[Found, Unproven, Unproven], 0) && !counts(&[Found, Unproven], 1));
+    }
 }
