@@ -142,9 +142,10 @@ fn line(job: &JobStatus) -> String {
 }
 
 fn describe(progress: &Progress) -> String {
-    let Progress { done, gone, failed, first_failure, unreadable, .. } = progress;
+    let Progress { done, had_it, gone, failed, first_failure, unreadable, .. } = progress;
     let others = [
         (progress.waiting(), "yet to answer"),
+        (*had_it, "left out, having had it from an equal order"),
         (*gone, "gone"),
         (*unreadable, "of any kind unreadable"),
         (*failed, "failed"),

@@ -78,6 +78,9 @@ pub struct Progress {
     pub unreadable: u64,
     /// How many of its parts have written to all of their actors.
     pub parts_sent: u32,
+    /// How many actors it has left out, since they have had it from an equal order that a salvage or a reset took back.
+    #[data(added)]
+    pub had_it: u64,
 }
 
 impl Progress {
@@ -89,13 +92,14 @@ impl Progress {
     /// How many actors have yet to answer, as a halted one does until it is helped.
     pub fn waiting(&self) -> u64 {
         // A salvage may have lost the report of their letters.
-        self.sent.saturating_sub(self.done + self.gone + self.failed)
+        self.sent.saturating_sub(self.done + self.had_it + self.gone + self.failed)
     }
 
     /// Adds what one part has done.
     pub fn add(&mut self, more: Self) {
         self.sent += more.sent;
         self.done += more.done;
+        self.had_it += more.had_it;
         self.gone += more.gone;
         self.failed += more.failed;
         self.first_failure = self.first_failure.take().or(more.first_failure);

@@ -9,6 +9,7 @@ use decant_core::api::once;
 use decant_core::api::tuning::calls::{
     JOB_PARTS, JOB_START_GRACE, MAX_JOB_BODY_BYTES, MAX_JOB_NAME_BYTES, MAX_JOBS,
 };
+use decant_data::item::{self, Item};
 use decant_data::{codec, data};
 use decant_wire::json;
 
@@ -124,13 +125,11 @@ impl StartJob {
     }
 
     /// What the ids of its runs follow from. An order that is repeated since a salvage has lost it must have the same
-    /// runs, so this depends on no other job, and not on the order within the body.
-    fn seed(&self, cancels: &Map<u16, u64>) -> u64 {
-        let mut bytes = self.body.to_vec();
-        bytes.sort_unstable();
-        let schedule =
-            format!("{:?}", (cancels.get(&name_hash(&self.name)), self.every, self.from));
-        once::id_of(&[self.message.as_bytes(), &bytes, schedule.as_bytes()])
+    /// runs, so this depends on no other job. But a schedule whose `first` run is another has other runs.
+    fn seed(&self, cancels: &Map<u16, u64>, first: Option<SystemTime>) -> u64 {
+        let (cancels, body) = (cancels.get(&name_hash(&self.name)), digest(&mut &self.body[..]));
+        let rest = format!("{:?}", (cancels, body, self.every, first));
+        once::id_of(&[self.kind.as_bytes(), self.message.as_bytes(), rest.as_bytes()])
     }
 
     /// The first time of its schedule that is after `now`.
@@ -141,6 +140,27 @@ impl StartJob {
         let into_period = Duration::from_nanos((since.as_nanos() % period.as_nanos()) as u64);
         now.checked_add(period - into_period)
     }
+}
+
+/// Takes a value off a body. Equal values have the same digest, in whatever order their maps and sets were written.
+fn digest(body: &mut &[u8]) -> Option<u64> {
+    let whole = *body;
+    let item = item::take(body)?;
+    let head = &whole[..whole.len() - body.len()];
+    let (entries, values_in_each) = match item {
+        Item::List(count) => (count, 1),
+        Item::Map(count) => (count, 2),
+        _ => (0, 0),
+    };
+    let mut sum = 0_u64;
+    for _ in 0..entries {
+        let mut entry = Vec::new();
+        for _ in 0..values_in_each {
+            entry.extend(digest(body)?.to_le_bytes());
+        }
+        sum = sum.wrapping_add(once::id_of(&[&entry]));
+    }
+    Some(once::id_of(&[head, &sum.to_le_bytes()]))
 }
 
 /// It is short, so that the counts of cancels don't grow for ever.
@@ -172,7 +192,8 @@ impl Jobs {
         let lateness = order.from.and_then(|from| cx.now().duration_since(from).ok());
         let is_due = order.next_after(cx.now()).is_none()
             || lateness.is_some_and(|it| it <= JOB_START_GRACE);
-        let run = order.seed(&self.cancels);
+        let first = if is_due { order.from } else { order.next_after(cx.now()) };
+        let run = order.seed(&self.cancels, first);
         let (began, progress) = (None, Progress::default());
         let job = Job { order, run, runs: 0, began, progress, next: None, is_overdue: false };
         self.jobs.insert(name.clone(), job);

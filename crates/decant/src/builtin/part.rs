@@ -167,7 +167,7 @@ impl Part {
         self.in_window = self.in_window.saturating_sub((round == self.round()).into());
         match answer {
             Ok(_) => self.news.done += 1,
-            Err(why) if *why == ran_before() => self.news.done += 1,
+            Err(why) if *why == ran_before() => self.news.had_it += 1,
             Err(why) if *why == decant_core::api::game::no_such_actor() => self.news.gone += 1,
             Err(why) => {
                 self.news.failed += 1;

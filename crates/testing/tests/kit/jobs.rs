@@ -1,6 +1,7 @@
 //! Which orders for a job are the same.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use decant::{Actor, Context, Game, Handle, Inbox, Jobs, data, message};
 use decant_core::api::jobs::{CancelJob, OrderJob};
@@ -27,6 +28,22 @@ impl Actor for Player {
 }
 
 impl Handle<Gift> for Player {
+    fn handle(&mut self, _: Gift, _: &mut Context<Self>) {}
+}
+
+#[data]
+#[derive(Default)]
+struct Guild {}
+
+impl Actor for Guild {
+    const KIND: &str = "guild";
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.backend::<Gift>();
+    }
+}
+
+impl Handle<Gift> for Guild {
     fn handle(&mut self, _: Gift, _: &mut Context<Self>) {}
 }
 
@@ -71,4 +88,27 @@ fn only_a_cancel_of_its_own_name_gives_an_order_other_runs() {
     assert_eq!(Operator::new().order("gift", [1, 2]).unwrap(), first);
     operator.cancel("gift");
     assert_ne!(operator.order("gift", [1, 2]).unwrap(), first);
+}
+
+/// Else the actors that have had the one would be left out of the other, after a reset.
+#[test]
+fn an_order_with_the_same_bytes_in_other_places_has_other_runs() {
+    assert_ne!(Operator::new().order("gift", [1, 2]), Operator::new().order("gift", [2, 1]));
+}
+
+#[test]
+fn so_has_one_for_another_kind_and_a_schedule_that_is_ordered_again_in_a_later_period() {
+    let run = |kind: &str, hours: u64| {
+        let mut world = World::new(Game::new(1).actor::<Player>().actor::<Guild>());
+        world.advance(Duration::from_secs(hours * 3600));
+        let (name, message) = ("gift".into(), "gift".into());
+        let json = json!({ "items": {}, "days": [] }).to_string();
+        let order =
+            OrderJob { name, kind: kind.into(), message, json, every_s: Some(3600), from: None };
+        world.ask_as_actor(&Jobs::all(), order).unwrap().unwrap();
+        serde_json::to_value(world.state(&Jobs::all())).unwrap()["jobs"]["gift"]["run"].as_u64()
+    };
+    assert_eq!(run("player", 0), run("player", 0));
+    assert_ne!(run("player", 0), run("guild", 0));
+    assert_ne!(run("player", 0), run("player", 1));
 }

@@ -443,16 +443,13 @@ fn an_order_for_a_job_that_was_lost_may_be_repeated_and_one_that_was_cancelled_i
 }
 
 #[test]
-#[should_panic(expected = "it counts an actor that it has left out")]
-fn known_issue_a_job_that_is_ordered_again_after_a_reset_says_that_it_ran_nowhere() {
-    let cluster = &Stage::start(league(3)).unwrap();
-    import(cluster, "", line_of(0)).unwrap().exits_with(0).unwrap();
-    let run = |line| decant(cluster, line).exits_with(0).unwrap();
-    run("job start day player new_day");
-    run("actor reset decant.jobs/all");
-    let is_counted = run("job start day player new_day").contains("1 done");
-    assert!(
-        !is_counted || days(cluster).unwrap() == [2],
-        "it counts an actor that it has left out"
-    );
+fn a_job_that_is_ordered_again_after_a_reset_says_that_it_ran_nowhere() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    import(cluster, "", line_of(0))?.exits_with(0)?;
+    let run = |line| decant(cluster, line).exits_with(0);
+    has(&run("job start day player new_day")?, "1 done")?;
+    run("actor reset decant.jobs/all")?;
+    has(&run("job start day player new_day")?, "0 done, 1 left out, having had it")?;
+    assert_eq!(days(cluster)?, [1]);
+    Ok(())
 }
