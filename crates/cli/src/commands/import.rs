@@ -219,7 +219,7 @@ impl<'a> Importer<'a> {
             let failure =
                 Failure::from(why).and(format!("The lines before {first} are dealt with."));
             match failure.kind {
-                Kind::Refused if !in_doubt.is_empty() => {
+                Kind::Refused | Kind::TimedOut if !in_doubt.is_empty() => {
                     Failure { kind: Kind::Unreachable, ..failure }
                 }
                 _ => failure,
