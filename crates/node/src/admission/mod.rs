@@ -25,6 +25,7 @@ use decant_store::EarlierBatches;
 use tokio::{sync::Notify, time::sleep};
 
 pub(crate) use self::snapshots::SnapshotStore;
+use self::watermarks::Watermarks;
 use crate::tuning::startup::LOOK_GAP;
 use crate::{
     backups::Backups,
@@ -91,13 +92,19 @@ pub(crate) struct Admission {
 impl Admission {
     /// Opens the gate and then defends the node's name, or ends the node with the reason why not.
     pub(crate) async fn run(self, me: Identity, schema: Schema, batches: EarlierBatches) {
-        let marks = watermarks::keep(&self.directory, &self.store.objects);
-        tokio::join!(self.admit(me, schema, batches), marks);
+        let marks = Watermarks::new(&self.directory, &self.store.objects);
+        tokio::join!(self.admit(me, schema, batches, &marks), marks.keep());
     }
 
-    async fn admit(&self, me: Identity, schema: Schema, batches: EarlierBatches) {
+    async fn admit(
+        &self,
+        me: Identity,
+        schema: Schema,
+        batches: EarlierBatches,
+        marks: &Watermarks<'_>,
+    ) {
         let Self { gate, directory, health, .. } = self;
-        if let Err(error) = self.check(&me, &schema, batches).await {
+        if let Err(error) = self.check(&me, &schema, batches, marks).await {
             return gate.inbox.post(Input::Failed(io::Error::other(error)));
         }
         gate.open();
@@ -118,6 +125,7 @@ impl Admission {
         me: &Identity,
         schema: &Schema,
         batches: EarlierBatches,
+        marks: &Watermarks<'_>,
     ) -> Result<(), Error> {
         let Self { directory, store, health, data_dir, .. } = self;
         let cluster = loop {
@@ -134,7 +142,7 @@ impl Admission {
             release::require_readable_states(directory, me, data_dir)?;
         }
         store.recognise(directory, cluster).await?;
-        watermarks::check(directory, store).await?;
+        marks.check(store).await?;
         upgrade::require_finished_turns((directory, &store.objects), batches, me, health).await?;
         self.backups.restore(directory, me).await?;
         let ways = (&self.admins, &store.objects);

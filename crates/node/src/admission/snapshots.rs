@@ -106,15 +106,15 @@ impl SnapshotStore {
         Ok(())
     }
 
-    /// Returns whether the call has worked. Only a node that knows the store may go on without it.
-    pub(super) async fn attempt<F: Future<Output = Result<(), StoreError>>>(
+    /// Returns the call's answer, if it has worked. Only a node that knows the store may go on without it.
+    pub(super) async fn attempt<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
         call: impl Fn() -> F,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<T>, Error> {
         if self.note.is_some() {
-            return Ok(timeout(NEW_NODE_TRIES_FOR, call()).await == Ok(Ok(())));
+            return Ok(timeout(NEW_NODE_TRIES_FOR, call()).await.ok().and_then(Result::ok));
         }
-        patiently(call).await.map(|()| true).map_err(|why| self.explain(why))
+        patiently(call).await.map(Some).map_err(|why| self.explain(why))
     }
 
     /// Returns the directory's value, which another node may have written first.
@@ -179,9 +179,9 @@ fn encode(note: &Note) -> Vec<u8> {
     serde_json::to_vec(note).expect("a note is plain data")
 }
 
-async fn patiently<F: Future<Output = Result<(), StoreError>>>(
+async fn patiently<T, F: Future<Output = Result<T, StoreError>>>(
     call: impl Fn() -> F,
-) -> Result<(), StoreError> {
+) -> Result<T, StoreError> {
     let until = Instant::now() + NEW_NODE_TRIES_FOR;
     loop {
         match call().await {
