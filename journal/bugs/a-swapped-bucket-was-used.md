@@ -17,3 +17,28 @@ Another story failed because the simulated disk brought a freed replica back int
 the actors that they have in memory.
 
 **The cost.** Two reads of one byte and four messages for each upload, which ends one read later.
+
+## Silence counted as a yes
+
+**Found by** the tester of the fronts' fixes, a model; tried-fronts-4.
+
+**How it showed.** If reads took 0.6 s, or two neighbours were swapped, 19 to 35 of 100 actors were stopped once the swap was undone.
+
+**The cause.** An upload counted after 0.5 s without an answer, and one neighbour's yes outweighed the other's no.
+
+**The fix** (`proof/sightings.rs`). An upload counts once most witnesses have seen it, since their store is the cluster's by definition. No time ends that wait. A dead witness is replaced in the view, and the questions take detours.
+Five nodes can't look at all uploads of 400, so three neighbours that all see it stand in for them. They also serve a node without the directory, whose witnesses may all be gone.
+
+- A node that has yet to prove its store has no say, or newcomers with a wrong address would stop all checkpoints.
+- One that was proven and has lost its proof stays silent, which counts against. In a tie of two against two, the side with the true store may be the first to fail.
+- Half is enough if the store has failed all the others' reads for 5 s. Otherwise one node without the store would stop a cluster of two.
+
+**What failed.** At first every question took the detours' way, and so counted as mail. A node without the directory then said for ever that its mail for a dead witness waited, which an older story caught. Only repeated questions do now.
+A majority of the neighbours alone was turned down: three adjacent nodes of 400 would be one.
+
+**The tests.** The five `nor_does_it_…` stories in `scenes/copies.rs`, `uploads_count_though_one_other_node_is_dead_or_lacks_the_store` and its neighbour, three mutants, and the case `cells/swapped_bucket.py`.
+
+**What is left.** A copy becomes the store if three witnesses are led to it at once, or a node and three neighbours. So it does in a cluster of two, if the true store fails the other node as the first is swapped, or if that other node is restarted
+while they disagree. The first reads the same bytes as one of two nodes losing the store, which must stop nobody.
+
+**The cost.** Three or four reads of a byte for each upload, not two, and it waits for the slower ones. While most nodes lack the store or can't be reached, the rest trim no log either. So it is while just half have a copy. Two messages between nodes have changed.

@@ -20,3 +20,21 @@ A node that knows the store starts without reading the mark if the store is away
 The test is `nodes_with_old_disks_recover_no_actor_before_they_have_read_the_stores_mark`.
 
 **The cost.** A start takes one more transaction and a few requests to the store, or up to 5 s more if the store hangs. A changing directory costs the store about one listing, write and delete a second. Each outcome is two more messages.
+
+## Starts without the store wrote the directory past its mark
+
+This is the second clause of what was left. `cells/old_directory.py` shows it.
+
+**The fix** (`admission/watermarks`). A node that starts without having read the mark first writes a note into the directory, with its count. Marks are held against the oldest such note, by all nodes and through restarts.
+Only a node that has checked the directory raises the mark, and it removes the note first. So a mark above a note is from a run that the directory has lost.
+
+The nodes then wait, and don't close the directory. The same picture comes of a sound node that loses etcd just as the note is written, and raises the mark by its last view. It removes the note when it is back.
+
+**What was rejected.** Not joining until the store is back would be simpler, but a node's disk is needed in an outage, and starts are promised then. A random word in each mark can't be checked by a node whose view has skipped it.
+
+**The tests.** `admission/watermarks/tests.rs`, with three mutants. Five more mutants hold the earlier fixes of the directory, of proofs and of jobs, whose tests nobody had seen fail.
+
+**The first clause can't be mended.** Suppose that etcd, the writer and those who heard of a write all lose it, and the store has had no mark since. Then every disk, etcd and the store hold the same bytes as in a run in which
+the write was never made, and that run must go on. Only a further copy could help, made before the write is acted on. In the store that would end all moves, bans and failovers' first steps in each of its outages. `cells/old_directory.py lost=order` shows it.
+
+**The cost.** One more read of etcd at each start and for each mark, about one a second. One key in etcd. A node raises no mark before it has checked the directory.

@@ -15,3 +15,6 @@
 **What is left.** Some 700 files that hang for an hour at one node still use the pool up.
 
 **What it costs.** If a file is replaced while its opening goes on hanging, its actors wait up to three times as long again as they have.
+
+**Later.** All repeats together may now take 512 threads, so it takes some 3,600 files, however long they hang. While those are taken, a file is tried again only when an opening of it ends.
+No bound can cover any number: nothing tells a sound file from one that hangs but an opening, and that can't be taken back. See `thousands_of_files_that_hang_for_an_hour_leave_threads_for_the_others` and `known_issue_any_number_of_files_may_hang`.

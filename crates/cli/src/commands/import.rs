@@ -218,12 +218,7 @@ impl<'a> Importer<'a> {
         sent.map_err(|why| {
             let failure =
                 Failure::from(why).and(format!("The lines before {first} are dealt with."));
-            match failure.kind {
-                Kind::Refused | Kind::TimedOut if !in_doubt.is_empty() => {
-                    Failure { kind: Kind::Unreachable, ..failure }
-                }
-                _ => failure,
-            }
+            if in_doubt.is_empty() { failure } else { as_unanswered(failure) }
         })
     }
 
@@ -293,6 +288,26 @@ impl<'a> Importer<'a> {
     }
 }
 
+/// A refusal would say that nothing was done, and a timeout that the work goes on.
+fn as_unanswered(failure: Failure) -> Failure {
+    match failure.kind {
+        Kind::Refused | Kind::TimedOut => Failure { kind: Kind::Unreachable, ..failure },
+        _ => failure,
+    }
+}
+
 fn is_passing(error: &ClientError) -> bool {
     !matches!(error, ClientError::Unauthorized | ClientError::ReadOnly | ClientError::BadRequest(_))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_import_in_doubt_exits_as_unanswered_whatever_its_last_try_met() {
+        for refusal in [Refusal::TimedOut("its log stands still".into()), Refusal::Expired] {
+            assert_eq!(as_unanswered(ClientError::Refused(refusal).into()).kind, Kind::Unreachable);
+        }
+    }
 }

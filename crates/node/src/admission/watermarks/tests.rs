@@ -134,3 +134,17 @@ async fn so_it_does_though_a_node_with_the_store_has_raised_the_mark_meanwhile()
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_directory_below_the_stores_mark_is_closed() {
+    in_time(async {
+        let site = Site::new().await;
+        let mark = format!("{}000", site.directory.watermark().unwrap());
+        site.directory.heed(vec![mark.parse().unwrap()]);
+        while !site.directory.problem().is_some_and(|it| it.contains("older than the mark")) {
+            sleep(LOOK_GAP).await;
+        }
+        assert_eq!(site.directory.transact(Txn::default()).await, Outcome::Unknown);
+    })
+    .await;
+}
