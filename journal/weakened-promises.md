@@ -17,8 +17,8 @@ What is open or left is among the [known issues](../docs/known-issues.md), and e
 | 10 | Messages under a later token | Restored. |
 | 11 | Recoveries wait for a node without the store | Restored. |
 | 12 | Sessions expire for late mail | Restored, but for a full cut. |
-| 13 | Plain clients hold a drain up | Open. |
-| 14 | Late failovers | Restored after a client's stall. Open after a node's slowness. |
+| 13 | Plain clients hold a drain up | Restored for a target that fills up. [Open](bugs/a-doors-target-filled-up.md) if no node has room for a whole door, and for a balancer that pins clients: both could end only by closing them. |
+| 14 | Late failovers | Restored after a client's stall, and for a slow node whose machine then falls silent. [Open](bugs/a-slow-node-was-given-up-late.md) if it freezes, or had a lossy path. |
 | 15, 35 | Starved nodes, and reconnects under overload | Open. One cause of reconnects is mended. |
 | 16 | Disks fill | Restored. |
 | 18 | Presence waits for a hung turn | Open. |

@@ -9,3 +9,6 @@ The two cases look the same from inside, and taking the silence for proof is [th
 A setting by which a hook promises that it waits would end it too, and was not built.
 
 **The test.** The case `an-idle-holder-cannot-leave`, which is expected to fail.
+
+**A second look.** A node could knock at the address in the forwarder's place, but it is behind the same router. Leaving after some time without a packet is just what `a_forwarder_does_not_take_its_players_silence_for_the_move_of_the_address`
+forbids: there the old holder sees the same silence, and is still needed. No player is harmed while it stays, and one that comes ends the wait. No fix was built.

@@ -1,6 +1,7 @@
 """cases.py NAME [trigger=0] [KEY=VALUE]..."""
 
 import asyncio
+import json
 import os
 import subprocess as sp
 import sys
@@ -99,6 +100,24 @@ async def hung_hook():
     )
 
 
+async def uneven_doors():
+    """A node returns from a drain, while it is cut from the one that is to give it a door."""
+    c = await Cluster("doors", doors=12).start(*NODES, "n5")
+    players = await crowd(c.addresses)
+    giver = max(NODES[1:] + ["n5"], key=lambda it: json.loads(c.get(it, "/v1/status")[1])["id"])
+    assert (await c.cli("drain", "n1"))[0] == 0
+    if TRIGGER:
+        cut("n1", giver)
+    await asyncio.sleep(12)
+    await c.cli("uncordon", "n1")
+    count = lambda: sum(it["owner"] == "n1" for it in c.view()["doors"])
+    is_even = await wait_for(lambda: count() == 2 and c.view()["settled"], 40)
+    verdict(
+        not is_even or harmed(players),
+        f"n1 has {count()} of 12 doors, and {harmed(players)} of 24 players are harmed",
+    )
+
+
 async def unread_log():
     """The only forwarder's log goes into a pipe that is full. It is told to stop."""
     c = await Cluster("held").start(*NODES[:3])
@@ -143,6 +162,7 @@ CASES = {
     "one_link": one_link,
     "blocked_port": blocked_port,
     "hung_hook": hung_hook,
+    "uneven_doors": uneven_doors,
     "unread_log": unread_log,
     "idle_holder": idle_holder,
 }

@@ -7,6 +7,7 @@ use super::plan::{self, Assignment, Place};
 use super::sizes::Sizes;
 use crate::api::door::DoorId;
 use crate::api::operator::{DoorStatus, Standing};
+use crate::api::tuning::doors::SILENCE_TIMEOUT;
 use crate::api::tuning::liveness::WATCHERS;
 use crate::api::tuning::placement::IN_VAIN_TO_NAME;
 use crate::cluster::door_record::{DoorRecord, is_gone};
@@ -130,6 +131,8 @@ pub(super) struct Planner {
     unclaimed: (usize, Instant),
     /// The moves whose source is dead and whose target lives, each with the time that was first seen.
     orphans: BTreeMap<DoorId, (DoorRecord, Instant)>,
+    /// The node whose report it awaits before it gives that a door, and since when.
+    asked: Option<(NodeId, Instant)>,
     pub(super) sizes: Sizes,
 }
 
@@ -240,17 +243,22 @@ impl Planner {
     }
 
     /// Chooses which of this node's doors go to the nodes that the plan names.
-    fn choose_by_size(&self, cx: &mut Context, given: &mut Vec<Assignment>) {
+    fn choose_by_size(&mut self, cx: &mut Context, given: &mut Vec<Assignment>) {
         if self.eligible.binary_search(&cx.me.id).is_err() {
             return self.sizes.deal(given, |node| connections_of(cx, node));
         }
         // Evening out is in no hurry, so it takes one door at a time.
         let takers = takers(cx);
         let first = given.drain(..).find(|it| takers.contains(&it.to));
+        let asked = self.asked.take();
         given.extend(first.and_then(|it| {
             let Some(theirs) = cx.peers.report(it.to).map(|report| report.connections) else {
                 placer::ask(cx, it.to);
-                return None;
+                // A report takes no detour, as the move does.
+                let since =
+                    asked.filter(|(node, _)| *node == it.to).map_or(cx.now.instant, |it| it.1);
+                self.asked = Some((it.to, since));
+                return cx.is_past(since + SILENCE_TIMEOUT).then_some(it);
             };
             Some(Assignment { door: self.sizes.evening_door(theirs).unwrap_or(it.door), ..it })
         }));

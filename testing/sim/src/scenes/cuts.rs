@@ -272,6 +272,32 @@ fn a_drain_ends_and_nobody_reconnects_though_its_node_is_cut_from_the_target_of_
 }
 
 #[test]
+fn doors_even_out_though_the_giver_and_the_taker_have_lost_each_other() {
+    let twelve_doors = |plan: &mut Plan| {
+        let door = |number| DoorId(SocketAddrV4::new([10, 0, 0, number].into(), 443));
+        (plan.config.doors.doors, plan.config.rebalance) = ((0..12).map(door).collect(), true);
+    };
+    tell_with(twelve_doors, |world| {
+        (0..20).try_for_each(|_| world.sit(SAVED).map(drop))?;
+        // Among nodes with equally many doors, the one with the highest id gives.
+        let giver = (1..5).max_by_key(|host| world.node_on(*host)).expect("there are some");
+        world.part(0, giver);
+        world.order_drain(0, Command::Drain);
+        world.until_safe(0, 60 * SECOND)?;
+        world.plan.faults.clear();
+        world.order(0, Command::Uncordon);
+        world.run_for(40 * SECOND)?;
+        let doors = world.plan.config.doors.doors.clone();
+        let here = doors.into_iter().filter(|it| world.machine_behind(*it) == Some(0)).count();
+        ensure!(here == 2, Progress, "n0 has {here} doors");
+        let unrest = world.unrest()?;
+        ensure!(unrest.is_none(), Progress, "it doesn't settle: {unrest:?}");
+        world.plan.faults.push(Fault::Crash);
+        Ok(())
+    });
+}
+
+#[test]
 fn the_rest_of_a_door_hands_over_once_its_target_is_full() {
     tell_with(with_doors, |world| {
         world.place(SAVED, 0)?;
