@@ -101,7 +101,8 @@ async def hung_hook():
 
 
 async def uneven_doors():
-    """A node returns from a drain, while it is cut from the one that is to give it a door."""
+    """A node returns from a drain, while it is cut from the one that is to give it a door.
+    With shards=1 the shards must even out too."""
     c = await Cluster("doors", doors=12).start(*NODES, "n5")
     players = await crowd(c.addresses)
     giver = max(NODES[1:] + ["n5"], key=lambda it: json.loads(c.get(it, "/v1/status")[1])["id"])
@@ -111,10 +112,12 @@ async def uneven_doors():
     await asyncio.sleep(12)
     await c.cli("uncordon", "n1")
     count = lambda: sum(it["owner"] == "n1" for it in c.view()["doors"])
-    is_even = await wait_for(lambda: count() == 2 and c.view()["settled"], 40)
+    is_settled = lambda: c.view()["settled"]
+    is_even = await wait_for(lambda: count() == 2 and (is_settled() or not arg("shards", 0)), 40)
     verdict(
         not is_even or harmed(players),
-        f"n1 has {count()} of 12 doors, and {harmed(players)} of 24 players are harmed",
+        f"n1 has {count()} of 12 doors, and {harmed(players)} of 24 players are harmed; "
+        f"settled: {is_settled()}",
     )
 
 
