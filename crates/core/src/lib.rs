@@ -39,6 +39,7 @@ mod peer;
 mod placement;
 mod placer;
 mod pool;
+mod queue;
 mod range_map;
 mod recovery;
 mod relays;

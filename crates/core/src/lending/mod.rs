@@ -4,6 +4,9 @@
 //! the few events that the assistant is at, takes over the mail that was made, and handles the dispatches that
 //! still wait. So the gateway sees all in the order that it would without an assistant, and its mail leaves in
 //! the order that it was made. Only the time differs.
+//!
+//! A dispatch earns its link new credit as soon as the node has left it for the assistant. So the node also recalls the
+//! gateway once too much waits there, or a slow assistant would have a fast link fill the node.
 
 mod assistant;
 
@@ -15,7 +18,7 @@ use bytes::Bytes;
 
 pub use self::assistant::{Assistant, Shift};
 use crate::api::game::Game;
-use crate::api::tuning::mail::PREFETCHED_EVENTS;
+use crate::api::tuning::mail::{BYTES_FOR_AN_ASSISTANT, PREFETCHED_EVENTS};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::gateway;
@@ -34,6 +37,8 @@ enum Place {
     Lent {
         connections: u64,
         dispatches: Vec<Dispatch>,
+        /// The weight of those, and of what lay in the tray as the last pass ended.
+        weight: usize,
     },
 }
 
@@ -86,7 +91,8 @@ impl Gateway {
         if gateway.needs_passes() || cx.has_actions() {
             return false;
         }
-        let lent = Place::Lent { connections: gateway.connection_count(), dispatches: Vec::new() };
+        let connections = gateway.connection_count();
+        let lent = Place::Lent { connections, dispatches: Vec::new(), weight: 0 };
         let mut loan = lock(&self.shared.loan);
         if let Place::Here(gateway) = std::mem::replace(&mut self.place, lent) {
             loan.gateway = Some(gateway);
@@ -166,8 +172,13 @@ impl Gateway {
     }
 
     pub(crate) fn end_pass(&mut self) {
-        if let Place::Lent { dispatches, .. } = &mut self.place {
-            lock(&self.shared.trays).dispatches.append(dispatches);
+        if let Place::Lent { dispatches, weight, .. } = &mut self.place {
+            let newest = dispatches.iter().map(Dispatch::weight).sum();
+            let tray = &mut lock(&self.shared.trays).dispatches;
+            if tray.is_empty() {
+                *weight = newest;
+            }
+            tray.append(dispatches);
         }
     }
 
@@ -180,7 +191,13 @@ impl Gateway {
     pub(crate) fn handle_dispatch(&mut self, cx: &mut Context, dispatch: Dispatch) {
         match &mut self.place {
             Place::Here(gateway) => gateway.handle_dispatch(cx, dispatch),
-            Place::Lent { dispatches, .. } => dispatches.push(dispatch),
+            Place::Lent { dispatches, weight, .. } => {
+                *weight += dispatch.weight();
+                dispatches.push(dispatch);
+                if *weight > BYTES_FOR_AN_ASSISTANT {
+                    self.recall(cx);
+                }
+            }
         }
     }
 
@@ -205,5 +222,41 @@ impl Gateway {
 
     pub(crate) fn discard(&mut self, cx: &mut Context, exported: &[u8]) {
         self.recall(cx).discard(cx, exported);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_wire::Binding;
+
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::ids::{NodeId, SessionId};
+    use crate::mail::{News, Receipt};
+    use crate::time::{Instant, Now, WallTime};
+
+    /// Leaves a broadcast for the assistant in each of a thousand passes. Returns the most that has waited, and
+    /// whether the gateway is still lent.
+    fn broadcast(assistant_keeps_up: bool) -> (usize, bool) {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let (mut gateway, mut most) = (Gateway::default(), 0);
+        assert!(gateway.lend(cx));
+        for _ in 0..1000 {
+            let to = vec![Receipt::of_refusal(SessionId(1), Binding(0), 0); 1000];
+            gateway.handle_dispatch(cx, Dispatch { to, news: News::Ack });
+            gateway.end_pass();
+            let tray = &mut lock(&gateway.shared.trays).dispatches;
+            most = most.max(tray.iter().map(Dispatch::weight).sum());
+            tray.retain(|_| !assistant_keeps_up);
+        }
+        (most, gateway.if_here().is_none())
+    }
+
+    #[test]
+    fn little_waits_for_an_assistant_that_is_slow_and_one_that_keeps_up_keeps_the_gateway() {
+        let (most, is_lent) = broadcast(false);
+        assert!(most <= BYTES_FOR_AN_ASSISTANT && !is_lent, "{most} bytes have waited");
+        assert!(broadcast(true).1);
     }
 }

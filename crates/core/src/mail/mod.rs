@@ -279,6 +279,18 @@ pub(crate) struct Dispatch {
     pub(crate) news: News,
 }
 
+impl Dispatch {
+    /// The memory that it takes, roughly.
+    pub(crate) fn weight(&self) -> usize {
+        let body = match &self.news {
+            News::Deliver(delivery) => delivery_weight(delivery),
+            News::View(ViewNews::Change { body, .. }) => body.len(),
+            _ => 0,
+        };
+        size_of::<Self>() + size_of_val(&self.to[..]) + body
+    }
+}
+
 /// How far a session has come, as its actor sees it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Receipt {
