@@ -135,6 +135,10 @@ impl Host {
         if log.uncommitted_bytes() >= most || self.writes.bytes_like(bytes) >= most / 2 {
             return false;
         }
+        // The disk and each link copy a batch in one piece, so a large one takes many times its size.
+        if sort.may_wait_for_the_store && !log.has_room_for_large_visits() {
+            return false;
+        }
         let overdrawn = &mut self.results.overdrawn_bytes;
         match log.lacks_disk_room(cx) {
             false => *overdrawn = 0,
