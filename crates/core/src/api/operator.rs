@@ -174,6 +174,10 @@ pub enum Refusal {
     BadImport(String),
     #[error("hold points are for tests; set hold_points = true to use them")]
     HoldPointsOff,
+    #[error(
+        "this node's clock differs from most of its neighbours'; first put the machines' clocks right"
+    )]
+    ClockOverruled,
 }
 
 /// Where an actor runs, or would if it were sent a message.

@@ -57,7 +57,7 @@ impl Restore {
             };
             if let Some(parked) = parked_while_awake {
                 self.wakes_in += cx.config.tuning.backups.wake_gap;
-                let due = Some(cx.now.wall + self.wakes_in);
+                let due = Some(cx.clock.time() + self.wakes_in);
                 place.wake = Wake::Later(Sleep { due, parked, ..Sleep::default() });
             }
             host.log_place(cx, log, actor, place);

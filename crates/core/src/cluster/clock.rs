@@ -201,13 +201,24 @@ impl Clock {
     }
 
     fn voters(&self) -> usize {
-        self.electorate.size(self.living(), self.own.instant)
+        self.electorate.voters(self.living(), self.own.instant)
     }
 
     pub(crate) fn for_a_peer(&self) -> Times {
         let Self { time: cluster, is_settled, .. } = *self;
         let steady = self.steady_time();
-        Times { wall: self.own.wall, cluster, steady, is_settled, electorate: self.voters() }
+        let electorate = self.electorate.size(self.living(), self.own.instant);
+        Times { wall: self.own.wall, cluster, steady, is_settled, electorate }
+    }
+
+    /// How many microseconds this machine's clock is ahead of the wall time.
+    fn own_error(&self) -> i128 {
+        lead(self.own.wall, self.own.instant) - self.wall_lead
+    }
+
+    /// Whether the wall time is far from this machine's clock.
+    pub(crate) fn is_overruled(&self) -> bool {
+        self.own_error().unsigned_abs() > LARGE_STEP.as_micros()
     }
 
     /// What an operator should know of the clocks.
@@ -215,7 +226,7 @@ impl Clock {
         let seconds = |lead: i128| {
             (lead > LARGE_STEP.as_micros() as i128).then(|| (lead as f64 / 1e6).round())
         };
-        let own = lead(self.own.wall, self.own.instant) - self.wall_lead;
+        let own = self.own_error();
         let way = if own > 0 { "ahead of" } else { "behind" };
         let overruled = seconds(own.abs()).map(|by| {
             format!("its machine's clock is {by} s {way} its neighbours', and is overruled; look at NTP there")
@@ -247,7 +258,8 @@ impl Clock {
             self.readings.clear();
             self.find_median();
         }
-        self.electorate.note_living(self.living(), self.time.is_some(), instant);
+        let heard = self.readings.len() + 1;
+        self.electorate.note_living((self.living(), heard), self.time.is_some(), instant);
         if self.voters() != voters {
             self.find_median();
         }

@@ -3,11 +3,14 @@
 //! Those that are up may be a minority, as after a stop of all nodes, when the machines that don't wait for NTP
 //! start first. So the absent count too, until as many nodes as a log has replicas have waited a while for them.
 //! That many must be able to go on.
+//!
+//! The directory forgets the nodes that have drained or been recovered. So fewer nodes than that don't count as most
+//! for a while after their start, whatever it says, nor ever in a cluster that they couldn't found.
 
 use std::collections::BTreeSet;
 
 use super::view::View;
-use crate::api::tuning::liveness::ABSENT_CLOCKS_COUNT_FOR;
+use crate::api::tuning::liveness::{ABSENT_CLOCKS_COUNT_FOR, CLOCKS_COMPARED};
 use crate::time::Instant;
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -15,6 +18,7 @@ pub(crate) struct Electorate {
     /// The size that the cluster has lately had, and when the wait for the absent began.
     recent: usize,
     seen_at: Instant,
+    started_at: Instant,
     replicas: usize,
 }
 
@@ -23,7 +27,8 @@ impl Electorate {
     pub(crate) fn of(view: &View, replicas: usize, now: Instant) -> Self {
         let with_logs = view.members().filter(|it| !it.record.segments.is_empty());
         let names = BTreeSet::from_iter(with_logs.map(|it| &it.identity().name));
-        Self { recent: names.len(), seen_at: now, replicas }
+        let recent = if view.is_founded() { names.len() } else { least_size(replicas) };
+        Self { recent, seen_at: now, started_at: now, replicas }
     }
 
     pub(super) fn size(self, living: usize, now: Instant) -> usize {
@@ -31,9 +36,21 @@ impl Electorate {
         if are_awaited { living.max(self.recent) } else { living }
     }
 
+    /// How many count at this node.
+    pub(super) fn voters(self, living: usize, now: Instant) -> usize {
+        let has_just_started = now < self.started_at + ABSENT_CLOCKS_COUNT_FOR;
+        self.size(living, now).max(if has_just_started { least_size(self.replicas) } else { 0 })
+    }
+
     /// Until a node `knows_the_time`, the living may include all nodes of an earlier run, beside those that replace them.
-    pub(super) fn note_living(&mut self, living: usize, knows_the_time: bool, now: Instant) {
-        if living < self.replicas {
+    /// They may also include machines that are off, so it goes by those that it has `heard`, itself among them.
+    pub(super) fn note_living(
+        &mut self,
+        (living, heard): (usize, usize),
+        knows_the_time: bool,
+        now: Instant,
+    ) {
+        if living < self.replicas || heard < self.replicas.min(CLOCKS_COMPARED + 1) {
             self.seen_at = now;
         }
         if knows_the_time && living == self.size(living, now) {
@@ -45,4 +62,9 @@ impl Electorate {
     pub(super) fn hear(&mut self, size: usize) {
         self.recent = self.recent.max(size);
     }
+}
+
+/// The smallest number of which fewer than `replicas` are not most.
+fn least_size(replicas: usize) -> usize {
+    (2 * replicas).saturating_sub(1)
 }

@@ -117,6 +117,7 @@ impl Node {
             Command::SetClock if !(cx.clock.is_set() && cx.clock.has_majority()) => {
                 return Err(Refusal::NotReady);
             }
+            Command::SetClock if cx.clock.is_overruled() => return Err(Refusal::ClockOverruled),
             Command::SetClock => {
                 let wall = cx.now.wall;
                 cx.clock.witness(wall);

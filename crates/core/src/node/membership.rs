@@ -52,8 +52,8 @@ impl Origin {
     /// Generations rise more slowly than once a microsecond, so the time in microseconds is higher
     /// than any of theirs.
     fn restored(cx: &Context, backup: &Manifest) -> Self {
-        let generation =
-            Generation(cx.now.wall.max(backup.time).0).max(backup.generation.recovered());
+        let time = cx.clock.time();
+        let generation = Generation(time.max(backup.time).0).max(backup.generation.recovered());
         Self { key: backup.address_key, generation, is_backup: true }
     }
 
@@ -118,6 +118,8 @@ impl Membership {
             // A node whose disk has failed is draining, and may be closing its log already.
             Self::Waiting(since) if may_found(cx, since) && log.is_open() && !cx.is_cordoned() => {
                 match cx.view.value::<Manifest>(RESTORED) {
+                    // Its generation and its alarms would go by one machine's clock.
+                    Some(_) if !cx.clock.is_set() => return,
                     Some(it) => {
                         Self::Restoring(Box::new(Restore::new(&it)), Origin::restored(cx, &it))
                     }

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use decant_core::api::actors::Condition;
 use decant_core::api::operator::Command;
 
 use super::inputs::is_timer;
 use super::large_clusters::tell_of;
-use super::stage::{A_ROUND, KEEPER, SAVED, tell, tell_with};
+use super::stage::{A_ROUND, KEEPER, SAVED, plan, seeds, tell, tell_with};
+use crate::Trace;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, ensure};
-use crate::game::{Deed, REPEATS};
-use crate::world::World;
+use crate::game::{Deed, REPEATS, address};
+use crate::world::{Death, Slowness, World};
 
 /// By how many seconds all clocks jump ahead.
 const JUMP: u16 = 30;
@@ -609,6 +611,47 @@ fn known_issue_a_timer_is_on_time_though_all_machines_were_paused_together() {
 }
 
 #[test]
+fn an_operator_who_names_the_only_right_clock_does_not_get_the_time_of_the_wrong_ones() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            set_all_clocks(world, 3600);
+            world.machines[0].wall_offset = 0;
+            set_the_clusters_clock(world)
+        })
+    });
+}
+
+#[test]
+fn a_restored_actor_wakes_though_the_founders_clock_is_ahead() {
+    for wrong in 0..3 {
+        tell_with(
+            |plan| plan.config.sleep_after = Duration::from_secs(600),
+            |world| {
+                run_a_turn(world)?;
+                world.begin_backup(0);
+                world.until("the backup's end", |world| !world.is_backing_up())?;
+                let finished = world.backups.finished.take().expect("the backup has succeeded");
+                let restored = &mut world.restored_from(&finished.manifest);
+                let hosts = [0; 3].map(|_| restored.add_machine());
+                restored.machines[wrong].wall_offset = 3600 * SECOND as i64;
+                hosts.into_iter().filter(|it| *it != wrong).for_each(|it| restored.start(it));
+                restored.run_for(SECOND)?;
+                // One of its two pongs comes only after it has read the backup.
+                let (until, link) = (restored.now() + 3 * SECOND, SECOND);
+                restored.machines[(wrong + 1) % 3].slowness =
+                    Slowness { until, link, ..Slowness::default() };
+                restored.start(wrong);
+                restored.wait_until("the cluster isn't founded", World::unrest)?;
+                restored.run_for(SECOND)?;
+                let condition = restored.show(address(SAVED))?.map(|it| it.summary.condition);
+                ensure!(condition == Some(Condition::Awake), Timers, "it is {condition:?}");
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
 fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
     tell(|world| {
         world.place(SAVED, 1)?;
@@ -808,6 +851,69 @@ fn no_timer_fires_early_because_only_the_few_machines_with_wrong_clocks_are_up()
             },
         );
     }
+}
+
+/// All machines lose power, and the first two come back with wrong clocks, long before the others.
+fn start_two_wrong_machines_alone(nodes: usize, meanwhile: fn(&mut World) -> Verdict) {
+    tell_with(
+        |plan| plan.nodes = nodes,
+        |world| {
+            expect_timer_on_time(world, |world| {
+                for host in 0..nodes {
+                    world.crash(host, if host < 2 { SECOND } else { 15 * SECOND })?;
+                }
+                (0..2).for_each(|host| world.machines[host].wall_offset = 3600 * SECOND as i64);
+                meanwhile(world)
+            })
+        },
+    );
+}
+
+#[test]
+fn two_wrong_machines_set_no_time_while_they_declare_the_others_dead() {
+    for nodes in [7, 12] {
+        start_two_wrong_machines_alone(nodes, |world| world.run_for(16 * SECOND));
+    }
+}
+
+/// Their second runs find few of the others in the directory.
+#[test]
+fn nor_do_they_after_a_restart() {
+    start_two_wrong_machines_alone(7, |world| {
+        world.run_for(9 * SECOND)?;
+        (0..2).try_for_each(|host| world.crash(host, SECOND))?;
+        world.run_for(7 * SECOND)
+    });
+}
+
+#[test]
+fn nor_do_they_as_the_first_of_a_new_cluster() {
+    for seed in seeds() {
+        let world = &mut World::new(plan(seed), Trace::Story);
+        for host in [0; 5].map(|_| world.add_machine()) {
+            world.machines[host].wall_offset = if host < 2 { 3600 * SECOND as i64 } else { 0 };
+            world.start(host);
+            world.run_for(if host == 1 { 3 * SECOND } else { 0 }).unwrap();
+        }
+        world.run_for(12 * SECOND).unwrap();
+        let warnings = world.status(4).unwrap().warnings.concat();
+        assert!(!warnings.contains("clock"), "seed {seed}: {warnings}");
+    }
+}
+
+#[test]
+fn two_of_three_nodes_tell_the_time_though_the_third_stays_off_after_a_stop_of_all() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| {
+            expect_timer_on_time(world, |world| {
+                (0..3).try_for_each(|host| world.stop(host, Death::Killed))?;
+                world.run_for(SECOND)?;
+                (0..2).for_each(|host| world.start(host));
+                world.run_for(2 * SECOND)
+            })
+        },
+    );
 }
 
 #[test]
