@@ -6,7 +6,7 @@ use decant_layers::{faults, sources};
 const LAYERS: &[&[&str]] = &[
     &["time", "encoding", "cache"],
     &["ids"],
-    &["range_map", "pool"],
+    &["range_map", "pool", "queue"],
     &["api"],
     &["mail", "cluster", "stored"],
     &["load", "actor", "requests", "stop_record"],
