@@ -12,6 +12,9 @@ And the wait for the absent ran while three members were *alive*, which includes
 **What failed.** At first fewer than three were never most. All stories passed, but two nodes can commit, so a cluster of three that had lost one machine would never have run a turn after a restart.
 `two_of_three_nodes_tell_the_time_though_the_third_stays_off_after_a_stop_of_all` now demands that.
 
+That story then failed with the final rule too, for an older reason. A node told its peers the number of living members, which after a kill of all counted the old runs beside the new. So two of three nodes waited for
+most of five, for as long as the third stayed off. A node now tells only the number of machines.
+
 **What is left.** If the directory has only three members left, and two wrong ones run alone for over ten seconds, they set the time. That is the known issue of most clocks at a start.
 The directory could keep the size that the cluster had some minutes ago. But a cluster that has truly shrunk to three would then need all three at its next start.
 

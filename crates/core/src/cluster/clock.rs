@@ -207,7 +207,8 @@ impl Clock {
     pub(crate) fn for_a_peer(&self) -> Times {
         let Self { time: cluster, is_settled, .. } = *self;
         let steady = self.steady_time();
-        let electorate = self.electorate.size(self.living(), self.own.instant);
+        // The living may include two runs of one machine, and a peer would wait for both for ever.
+        let electorate = self.electorate.size(0, self.own.instant);
         Times { wall: self.own.wall, cluster, steady, is_settled, electorate }
     }
 
