@@ -6,8 +6,9 @@ use decant_layers::{faults, sources};
 const LAYERS: &[&[&str]] = &[
     &["time", "encoding", "cache"],
     &["ids"],
-    &["range_map", "pool", "queue"],
+    &["range_map", "pool"],
     &["api"],
+    &["queue"],
     &["mail", "cluster", "stored"],
     &["load", "actor", "requests", "stop_record"],
     &["peer", "jobs"],
