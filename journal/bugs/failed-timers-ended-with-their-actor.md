@@ -19,6 +19,9 @@ It gives up its timer's number, since an import may bring that back, and an old 
 
 For the same reason an input that waits for room *behind* the one that ends its actor is dropped, as any result is that comes after an end.
 
+A tester also read that a parked `on_leave` goes if a late copy of its session's join is admitted again. That is on purpose: the game, which has never heard that the session left, would else hear it while the session is open.
+It gets one `on_leave` for the second stay. A game that counts its joins is then one off. This was not tried, and is unchanged.
+
 **The tests.** The story `what_has_failed_outlives_its_actor_and_runs_in_a_later_life_only_by_order`, and `a_timer_that_has_outlived_its_actor_is_apart_from_a_later_one_of_its_number`.
 The leads are shown by `a_cancelled_timer_does_not_fire_though_it_is_due_or_parked` and `an_actor_that_a_waiting_input_ends_ahead_of_its_deletion_gets_no_turn_after_that`.
 

@@ -20,6 +20,9 @@ A deletion makes the call first, over several visits if need be. Of a tester's l
 If the undone turn was longer than a clock's period, another firing came to wait each time, and each was sent past the backlog's limit. Now the ending input's queue goes first after the call.
 The test is `the_input_that_ends_an_actor_runs_right_after_its_last_call`.
 
+**An expired or repeated deletion made the call too,** as the same tester read. That lost nothing, but sent what waited past its backlog for an order that must have no effect.
+The test is `a_deletion_that_has_expired_sends_nothing_past_a_backlog`.
+
 ## Two later leads
 
 The tester of the operator's tools, a model, read both in the code.

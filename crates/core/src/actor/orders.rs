@@ -5,21 +5,32 @@ use super::run::Run;
 use super::turn::{Entry, Input};
 use crate::api::actors::{OrderedRemedy, Remedy};
 use crate::api::operator::Refusal;
+use crate::api::orders::Order;
 use crate::encoding::encode_into;
+use crate::time::WallTime;
 
 impl Actor {
+    /// What an order gets that must have no effect, since it is a repeat or has expired.
+    pub(super) fn outcome_if_spent(
+        &self,
+        order: Option<Order>,
+        now: WallTime,
+    ) -> Option<Result<(), Refusal>> {
+        let order = order?;
+        match self.runtime.receipts.orders.iter().any(|it| it.id == order.id) {
+            true => Some(Ok(())),
+            false => order.has_expired(now).then_some(Err(Refusal::Expired)),
+        }
+    }
+
     /// Applies a remedy, and logs its order with what it has changed. A repeat only succeeds.
     pub(super) fn obey(
         &mut self,
         run: &mut Run,
         OrderedRemedy { remedy, order }: &OrderedRemedy,
     ) -> Result<(), Refusal> {
-        match order {
-            Some(order) if self.runtime.receipts.orders.iter().any(|it| it.id == order.id) => {
-                return Ok(());
-            }
-            Some(order) if order.has_expired(run.time) => return Err(Refusal::Expired),
-            _ => {}
+        if let Some(outcome) = self.outcome_if_spent(*order, run.time) {
+            return outcome;
         }
         match remedy {
             Remedy::Reset => self.end(run, Input::Reset),

@@ -650,3 +650,22 @@ fn the_input_that_ends_an_actor_runs_right_after_its_last_call() {
     let inputs = inputs_of(&Box::new(visit).run(&mut Unwatched, None));
     assert!(matches!(inputs[..], [Input::Retry(_), Input::EffectDone { .. }]), "{inputs:?}");
 }
+
+#[test]
+fn a_deletion_that_has_expired_sends_nothing_past_a_backlog() {
+    use crate::api::actors::{OrderedRemedy, Remedy};
+    use crate::api::orders::{Order, OrderId};
+
+    let (mut node, message) = (Node::new(), Message { name: "pay".into(), body: Bytes::new() });
+    letter_of(
+        &mut node,
+        Input::Import,
+        vec![Output::Tell { to: "bank/1".parse().unwrap(), message }],
+    );
+    assert_eq!(node.actor.runtime.parking.next_to_try(node.actor.runtime.life), None);
+    wait_for_room_with(&mut node, "pay");
+    let order = Some(Order { id: OrderId(1), until: WallTime(0) });
+    let remedy = Some(OrderedRemedy { remedy: Remedy::Delete, order }.into());
+    let report = Box::new(super::Visit { remedy, ..visit_of(node) }).run(&mut Unwatched, None);
+    assert!(report.refusal.is_some() && inputs_of(&report).is_empty(), "{:?}", inputs_of(&report));
+}
