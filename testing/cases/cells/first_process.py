@@ -13,7 +13,7 @@ from rig import ADD
 cluster = on_bucket(3)
 cluster.ask_all(range(100), "add", ADD)
 Bucket.fault = lambda self, kind: time.sleep(0.2)
-os.environ["LOADS_MS"] = arg("loads_ms", "0")
+cluster.env.setdefault("n4", {})["LOADS_MS"] = arg("loads_ms", "0")
 cluster.start(
     "n4", wrapper=["unshare", "-mpf", "--mount-proc", "--kill-child"], flags=["--supervised"]
 )

@@ -9,7 +9,7 @@ use std::{
 };
 
 use decant_core::api::{
-    access::SubjectId,
+    access::{Refused, SubjectId},
     door::{DoorAction, DoorEvent},
 };
 use decant_edge::{EdgeEvent, Kind, Limits};
@@ -407,8 +407,11 @@ fn the_room_that_is_kept_for_the_rest_of_a_door_goes_to_no_other_client() {
         matches!(target.ask(DoorAction::Restore(Vec::new())), DoorEvent::Restored(_))
     };
     assert_eq!([4, 3, 4].map(fits), [false, true, false]);
+    let refusals = || target.0.with(|edge| Vec::from_iter(edge.take_refusals()));
+    refusals();
     let mut latecomer = target.0.with(|edge| clients::dial(edge.local_address()));
     assert_eq!(latecomer.read(&mut [0]).unwrap(), 0);
+    assert_eq!(refusals(), [Refused::NodeFull]);
     assert_eq!(target.ask(DoorAction::Open), DoorEvent::Opened { room: 3 });
 }
 
