@@ -15,14 +15,9 @@ A client's unknown fields are still dropped and its floats rounded, by choice.
 
 **The tests.** The two `known_issue_` tests in `data/tests/opaque.rs`.
 
-**A second attempt keeps the value, and refuses nothing.** A load never changed the stored bytes; only the next `update` did. That now writes the value before and after its change, and keeps the stored bytes of each part
-that is the same in both (`data/src/untouched.rs`). So the later release finds its variant and its float again, and a retired variant or an imported `0.1` loads as ever. If the kept parts would read as anything but what the game has set,
-or lack a field that it has added, the value is written as before.
+**A second attempt kept the value, and was taken out too.** A load never changes the stored bytes; only the next `update` does. So that wrote the value before and after its change, and kept the stored bytes of each part
+that was the same in both. Maps were paired by their keys, and a list only if it had just grown at its end. The later release then found its variant and its float again, and nothing was refused.
 
-**What was given up on paper.** Pairing a list's elements by their places would keep a removed one in place of its neighbour, since both read alike. So only a list that is unchanged, or has grown at its end, is kept.
-
-**The tests.** `an_update_keeps_what_it_has_not_touched_though_the_build_reads_that_as_less`, and `an_update_stores_what_it_has_set_though_that_is_written_as_the_old_part_was`.
-
-**What it costs.** An update of such a value takes about twice as long. Setting a part to what the build already reads there changes nothing, as for [the fields that an old build carries](../../docs/states.md#rolling-back).
-
-**What is left.** A handler still sees the catch-all and the rounded float, which the two first tests show. They are lost by `Opaque::new`, and by any other change to their list: `known_issue_a_later_releases_variant_outlasts_a_change_to_its_list`.
+A tester of the fix, a model, showed on real nodes that it lost confirmed writes; again-turns-1. An update that sets a part to what it already reads as can't be told from one that leaves it alone.
+So a wipe under the old build brought the dragon back later, and a field that the type writes but doesn't read could no longer be cleared. We had seen the first, and wrongly taken it for the lesser evil.
+Rust gives no way to see an assignment, so any fix of this sort has that fault. `an_update_stores_a_part_that_it_sets_to_what_it_was_read_as` guards against another.

@@ -35,15 +35,9 @@ The known issue is now the strict `what_a_players_timers_broadcast_is_logged_no_
 
 **What is left.** A second account in the room, or a timer that is nobody's, lifts the limit there. A thousand accounts that each stay under their rate are as before.
 
-**A third attempt mended what a second account added.** The rate now belongs to an actor's *circle*, which is all players with a session, a timer or an effect there (`actor/circle.rs`). One player alone is the smallest circle.
-Each of them is sent every broadcast, so a circle that is over the rate has nobody who could keep up. Its debt reaches only the actors that have exactly those players, which is what the first attempt lacked.
-Two accounts make three circles. Sessions that aren't subscribed count too, or the second account would only have to join that way.
+**A third attempt was taken out.** It gave the rate to an actor's *circle*, which was all players with a session, a timer or an effect there, so that a debt reached only the actors with exactly those players.
+Sessions that weren't subscribed counted too, or the second account would only have had to join that way. `known_issue_two_accounts_timers_are_logged_no_faster_than_their_rates_allow` passed, and real nodes held broadcasts to 5 MB a second.
 
-**What was given up on paper.** A rate for each actor is no bound for an account with 256 sessions. A debt for each member costs the event loop a step for each, and lets one loud room slow its members' other rooms.
-
-**The tests.** The known issue is now the strict `two_accounts_timers_are_logged_no_faster_than_their_rates_allow`, and `a_players_loud_timers_hold_up_none_in_a_room_that_it_shares_with_another` guards the other side.
-
-**What it costs.** A player who can have a room's timers broadcast over 4 MiB a second now makes all that room's timers late, also for members who only watch a view. A visit whose timers deliver anything sorts its players.
-
-**What is left now.** In a circle of several, pushes and `broadcast_newest` aren't counted, since no member need take them all. A backend's session or a timer that is nobody's still lifts the limit:
-`known_issue_timers_are_logged_no_faster_than_their_rates_allow_beside_one_of_nobodys`. Each further account doubles the circles.
+A tester of the fix, a model, then slowed a duel from 300 ticks to 80, by broadcasts to nobody in another room where the opponent had left a timer; again-turns-2. And pushes and `broadcast_newest` were as free as before; again-turns-5.
+A node can't tell an accomplice who takes nothing from an opponent who takes nothing. So a rule that makes all of an actor's timers wait either lets the first lift the limit, or lets the second be stalled.
+What is left to try is to hold single timers by what they have delivered, which gives up their order.

@@ -23,7 +23,6 @@ pub mod patch;
 mod shadowed;
 pub mod shape;
 mod tree;
-mod untouched;
 
 pub use collections::{Blob, List, Map, Set, Shared};
 /// Makes a struct or an enum [`Data`]. See `decant::data`.

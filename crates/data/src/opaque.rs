@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::item::{self, Item};
 use crate::shape::{Builder, Format};
-use crate::{Data, Error, Result, codec, untouched};
+use crate::{Data, Error, Result, codec};
 
 /// A value of any serde type, such as a physics engine's world or a `serde_json::Value`.
 ///
@@ -19,9 +19,7 @@ use crate::{Data, Error, Result, codec, untouched};
 ///
 /// Each change writes and reads the whole value, and the log gets all of it. It may nest 128 levels deep. A
 /// cluster can't check a release that changes the type. A build only refuses to load a value of which it would
-/// drop a part, such as a field that it lacks or has renamed, or a number that it takes for a variant. A part that
-/// it reads as another, as with `#[serde(other)]` or a narrower float, stays as it is stored until an
-/// [`update`](Self::update) changes that part, or changes a list around it other than by appending.
+/// drop a part, such as a field that it lacks or has renamed, or a number that it takes for a variant.
 ///
 /// ```
 /// # use decant_data::Opaque;
@@ -34,8 +32,6 @@ pub struct Opaque<T>(Arc<ReadBack<T>>);
 struct ReadBack<T> {
     bytes: Bytes,
     value: T,
-    /// Whether the value would be written as another than the bytes have.
-    is_inexact: bool,
 }
 
 impl<T: Serialize + DeserializeOwned> Opaque<T> {
@@ -58,13 +54,14 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
     }
 
     fn read_back(written: Vec<u8>) -> Result<Self> {
+        let first = Self::from_bytes(written)?;
         // What the type writes and doesn't read is left out, or it would pass for another release's field.
-        match Self::from_bytes(written)? {
-            (first, Some(shrunk)) => {
+        match first.shrunk()? {
+            Some(bytes) => {
                 drop(first);
-                Self::load(shrunk)
+                Self::load(bytes)
             }
-            (first, None) => Ok(first),
+            None => Ok(first),
         }
     }
 
@@ -72,22 +69,9 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
     #[track_caller]
     pub fn update<R>(&mut self, change: impl FnOnce(&mut T) -> R) -> R {
         let mut value = self.to_inner();
-        let before = self.0.is_inexact.then(|| codec::write_raw(&value).ok()).flatten();
         let outcome = change(&mut value);
-        *self = match before.and_then(|it| self.with_untouched_parts(&it, &value)) {
-            Some(kept) => kept,
-            None => Self::new(value),
-        };
+        *self = Self::new(value);
         outcome
-    }
-
-    /// Returns nothing if those parts lack a field that this build has added, or would then be read in another way,
-    /// as after a change of the tag beside them.
-    fn with_untouched_parts(&self, before: &[u8], value: &T) -> Option<Self> {
-        let (after, mut bytes) = (codec::write_raw(value).ok()?, Vec::new());
-        untouched::keep(&mut bytes, &self.0.bytes, [before, &after])?;
-        let kept = Self::load(Some(bytes).filter(|it| has_all_parts(it, &after))?).ok()?;
-        untouched::are_alike(&codec::write_raw(&*kept).ok()?, &after).then_some(kept)
     }
 
     /// A copy of the value, read from its bytes.
@@ -95,28 +79,29 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
         codec::read_leniently(&self.0.bytes).expect("these bytes were read before")
     }
 
-    /// It also returns the bytes of the value, if they lack a part of those that it was read from.
-    fn from_bytes(bytes: Vec<u8>) -> Result<(Self, Option<Vec<u8>>)> {
+    fn from_bytes(bytes: Vec<u8>) -> Result<Self> {
         let bytes = Bytes::from(bytes.into_boxed_slice());
-        let value = codec::read_leniently(&bytes)?;
-        let again = codec::write_raw(&value)?;
-        let is_inexact = !untouched::are_alike(&again, &bytes);
-        let shrunk = Some(again).filter(|it| is_inexact && !has_all_parts(it, &bytes));
-        Ok((Self(Arc::new(ReadBack { value, bytes, is_inexact })), shrunk))
+        Ok(Self(Arc::new(ReadBack { value: codec::read_leniently(&bytes)?, bytes })))
     }
 
     /// It fails if the next update would lose a part, as it would a field that only another release has.
     fn load(bytes: Vec<u8>) -> Result<Self> {
-        let (loaded, shrunk) = Self::from_bytes(bytes).map_err(|why| {
+        let loaded = Self::from_bytes(bytes).map_err(|why| {
             Error::new(format!("an `Opaque<{}>` can't read its value: {why}", type_name::<T>()))
         })?;
-        match shrunk {
+        match loaded.shrunk()? {
             Some(_) => Err(Error::new(format!(
                 "this build's `{}` would drop a part of its value",
                 type_name::<T>()
             ))),
             None => Ok(loaded),
         }
+    }
+
+    /// The bytes of the value, if they lack a part of those that it was read from.
+    fn shrunk(&self) -> Result<Option<Vec<u8>>> {
+        Ok(Some(codec::write_raw(&self.0.value)?)
+            .filter(|it| *it != self.0.bytes && !has_all_parts(it, &self.0.bytes)))
     }
 }
 

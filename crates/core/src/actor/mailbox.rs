@@ -527,7 +527,7 @@ impl Actor {
         let retry = self.runtime.parking.next_to_try(self.runtime.life);
         // A letter that may run now isn't given up before it has been tried.
         let is_due = |(due, input): &(WallTime, Input)| {
-            self.timers_wait_until().max(*due) <= run.time
+            self.timers_wait_until.max(*due) <= run.time
                 && (retry.is_none() || matches!(input, Input::Timer(_)))
         };
         let mut due = self.runtime.next_due().filter(is_due).map(|(_, input)| input);

@@ -129,7 +129,7 @@ impl Actor {
                 self.shed_slow_clients(run, None);
             }
             let has_delivered_much = run.report.deliveries >= DELIVERIES_PER_VISIT
-                || run.report.by_timers.is_some_and(|(_, bytes)| bytes >= SMALL_BYTES);
+                || run.report.solo.is_some_and(|(_, bytes)| bytes >= SMALL_BYTES);
             let has_written_much = run.report.entries.len() >= run.terms.room_in_the_log;
             if run.lap() >= slice_end || has_delivered_much || has_written_much {
                 return;
@@ -267,7 +267,9 @@ impl Actor {
                 encode_into(&mut run.report.entries, &Entry::Author(author.clone()));
                 runtime.author = author;
             }
-            runtime.charge_firing(&input, &mut turn.outputs, &mut run.report.by_timers);
+            if let Some((player, bytes)) = runtime.price_of_firing(&input, &mut turn.outputs) {
+                run.report.solo.get_or_insert((player, 0)).1 += bytes;
+            }
             let deliveries = deliveries_of(&turn.outputs, &runtime.sessions);
             run.report.deliveries += deliveries;
             payer.into_iter().for_each(|it| fan_out.charge(&setup.tuning, it, deliveries, run.now));

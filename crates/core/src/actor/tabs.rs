@@ -47,10 +47,6 @@ impl Tabs {
         }
     }
 
-    pub(super) fn players(&self) -> impl Iterator<Item = &str> {
-        self.each.keys().map(|it| &**it)
-    }
-
     fn of(&self, player: &str) -> usize {
         self.each.get(player).copied().unwrap_or(0)
     }

@@ -226,16 +226,7 @@ pub struct SubjectId(u64);
 impl SubjectId {
     /// The same on every node.
     pub fn of(subject: &str) -> Self {
-        Self::of_bytes(subject.as_bytes())
-    }
-
-    /// Stands for these subjects together, in this order.
-    pub(crate) fn of_all(subjects: &[Self]) -> Self {
-        Self::of_bytes(&Vec::from_iter(subjects.iter().flat_map(|it| it.0.to_le_bytes())))
-    }
-
-    fn of_bytes(bytes: &[u8]) -> Self {
-        let hash = blake3::hash(bytes);
+        let hash = blake3::hash(subject.as_bytes());
         Self(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 

@@ -22,8 +22,8 @@ pub(super) struct Rates {
     bytes: Buckets,
     /// No gateway counts those of a player that has hung up.
     answer_bytes: Buckets,
-    /// What timers deliver to each circle of players.
-    circles: Buckets,
+    /// What timers deliver at the actors that are one player's alone.
+    solo: Buckets,
     /// The open sessions that this sweep has found so far, and the weight of the tabs.
     sessions: FxHashMap<SubjectId, usize>,
     tabs: FxHashMap<SubjectId, usize>,
@@ -34,15 +34,14 @@ pub(super) struct Rates {
 impl Rates {
     pub(super) fn charge(&mut self, cx: &mut Context, report: &mut Report) {
         let ([message_rate, byte_rate, answer_rate], now) = (rates(cx), cx.now.instant);
-        let by_timers = report.by_timers.filter(|(_, bytes)| *bytes > 0);
-        if let Some(((circle, bytes), actor)) = by_timers.zip(report.actor.as_mut()) {
+        if let Some(((player, bytes), actor)) = report.solo.zip(report.actor.as_mut()) {
             let rate = Rate::per_second(cx.config.access.player.delivered_bytes_per_second);
-            let debt = self.circles.take(circle.id, bytes as u64, rate, now);
+            let debt = self.solo.take(player, bytes as u64, rate, now);
             if !debt.is_zero() {
                 // A quiet actor waits no longer than if all the player's sessions got as much.
                 let seconds = bytes as f64 * most_sessions(cx) as f64 / rate.amount as f64;
                 let wait = Duration::try_from_secs_f64(seconds).map_or(debt, |it| it.min(debt));
-                actor.hold_timers(circle, cx.clock.time() + wait);
+                actor.hold_timers_if_solo(cx.clock.time() + wait);
             }
         }
         for &(player, Used { messages, bytes, answer_bytes }) in &report.players {
