@@ -26,3 +26,12 @@ It gets one `on_leave` for the second stay. A game that counts its joins is then
 The leads are shown by `a_cancelled_timer_does_not_fire_though_it_is_due_or_parked` and `an_actor_that_a_waiting_input_ends_ahead_of_its_deletion_gets_no_turn_after_that`.
 
 **The cost.** An ended actor with such an input keeps a sleeping tombstone, and status names it, until an operator discards it. It counts against the next life's room for parked inputs.
+
+## What a tester of the fix found
+
+The tester is a model, and used real nodes.
+
+- **A reset left the inputs of earlier lives,** against the manual; again-turns-3. It now drops them: `a_reset_and_a_deletion_drop_the_parked_timers_of_every_life`. An import that replaces nothing keeps them.
+- **They shut their player out of later lives,** once 8 MiB had gathered at one address; again-turns-4. **That stays.** Not to count them would let one player pile up 512 MiB at each address by a timer that panics, and to drop them is the old loss.
+  It takes a handler that keeps failing, status names the inputs from the first, and `decant parked discard` ends it. The test is `known_issue_a_new_life_sets_timers_however_much_earlier_ones_have_parked`.
+- **An upgrade can bring back such inputs,** if their actor ended in the last seconds of the old version; again-turns-7. Its log is read by the new rule. They don't run, and are what the old version should have kept.

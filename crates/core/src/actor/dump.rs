@@ -121,8 +121,11 @@ impl Actor {
         }
         let time = run.time.max(self.runtime.time);
         let (state, outputs) = read(run.runner, import, time).map_err(Refusal::BadImport)?;
-        if self.runtime.started || self.halt().is_some() || self.runtime.sessions.any_open() {
+        if self.runtime.started || self.halt().is_some() {
             self.end(run, Input::Reset);
+        } else if self.runtime.sessions.any_open() {
+            // Nothing is replaced, so what an earlier life has parked stays.
+            self.end(run, Input::Import);
         }
         encode_into(&mut run.report.entries, &Entry::Whole(&state));
         self.runtime.state_hash = StateHash::of_whole(&state);

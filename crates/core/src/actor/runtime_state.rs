@@ -361,7 +361,10 @@ impl RuntimeState {
             Input::Retry(_) | Input::LastTurn | Input::Import => {}
             Input::Reset => {
                 self.is_deleted_for_good = false;
-                self.parking.remove_all(|it| it.is_for_this_life_only() && !it.may_have_run());
+                self.parking.remove_all(|it| {
+                    it.has_outlived_its_actor()
+                        || (it.is_for_this_life_only() && !it.may_have_run())
+                });
             }
             Input::GiveUp(id) => self.give_up_on(id, sink),
             Input::Discard(id) => self.discard(id, sink),

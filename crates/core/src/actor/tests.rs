@@ -594,13 +594,36 @@ fn a_timer_that_has_outlived_its_actor_is_apart_from_a_later_one_of_its_number()
     assert_eq!(node.actor.parked(), 2);
     letter_of(&mut node, Input::Timer(TimerId(0)), vec![Output::CancelTimer(TimerId(1))]);
     assert_eq!(node.actor.parked(), 1);
+}
 
-    // A reset drops what this life has parked, and a deletion drops all.
+#[test]
+fn a_reset_and_a_deletion_drop_the_parked_timers_of_every_life() {
+    for order in [Input::Reset, Input::Delete] {
+        let mut node = Node::new();
+        park_a_failed_timer(&mut node);
+        letter_of(&mut node, Input::Timer(TimerId(0)), vec![Output::End]);
+        letter_of(&mut node, Input::Import, Vec::new());
+        park_a_failed_timer(&mut node);
+        assert_eq!(node.actor.parked(), 2);
+        letter_of(&mut node, order, vec![Output::End]);
+        assert_eq!(node.actor.parked(), 0);
+    }
+}
+
+/// What may not be dropped can be bounded only at its source.
+#[test]
+#[should_panic(expected = "too many parked inputs")]
+fn known_issue_a_new_life_sets_timers_however_much_earlier_ones_have_parked() {
+    let (mut node, message) = (Node::new(), Message { name: "set".into(), body: Bytes::new() });
+    let to = node.actor.address().clone();
     park_a_failed_timer(&mut node);
-    letter_of(&mut node, Input::Reset, vec![Output::End]);
-    assert_eq!(node.actor.parked(), 1);
-    letter_of(&mut node, Input::Delete, vec![Output::End]);
-    assert_eq!(node.actor.parked(), 0);
+    letter_of(&mut node, Input::Timer(TimerId(0)), vec![Output::End]);
+    let tell = Output::Tell { to, message: message.clone() };
+    let letter = letter_of(&mut node, Input::Import, vec![tell]).unwrap();
+    let (id, after, repeat) = (TimerId(2), Duration::ZERO, Repeat::Never);
+    let (runtime, timer) = (&node.actor.runtime, Output::SetTimer { id, after, repeat, message });
+    let call = runtime.call_for(&letter).unwrap();
+    runtime.check_tabs((100, &Default::default()), (&letter, call), &[timer]).unwrap();
 }
 
 #[test]
