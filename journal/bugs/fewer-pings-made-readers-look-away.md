@@ -1,6 +1,6 @@
 # Fewer pings between the output make readers look away again
 
-**Found by** a tester of the fixes of players-3 and 4, a model; tried-turns-1 and 3. That fix caused them. They were mended later, as the last part says.
+**Found by** a tester of the fixes of players-3 and 4, a model; tried-turns-1 and 3. That fix caused them. The library's half was mended later. **The plain client's is open.**
 
 **How they show.** Behind HAProxy, a plain client that reads 1 MB at 30 KB a second gets three or four false absences. So does a library that only watches a busy view at 10 KB a second.
 
@@ -10,19 +10,24 @@
 
 **The test.** `known_issue_a_long_burst_has_pings_all_through`, for the plain client only.
 
-## One rule
+## The library's half
 
-**The fix.** A watched client is asked for a sign of life after every 8 KiB of output, however much is on its way, and its output goes on only as those come.
-A plain client has 32 unanswered pings at most, and what lies behind them waits at the node (`websocket/pings.rs`). A library has its window of views, and is now asked for a `seen` all through that, where it was asked once.
-It still gets no pings between its output, so Mono's race stays rare.
+**The fix.** A gateway asks for a `seen` after every 8 KiB of views, all through the window, where it asked once. A library still gets no pings between its output, so Mono's race stays rare.
 
-The pings are numbered. The tester had suspected that their count leaks, and it did: a client may answer only the last of several, and each pong took off one.
+**The test** is `a_watcher_is_asked_to_confirm_all_through_its_window`, and the tester's case holds.
 
-Nothing waits for a pong that can't come. Output goes on without pings if the client is left unread, is uploading or is closed, and once nothing was written for a period of the keepalive.
+**The cost.** An actor hears of its watchers' confirmations twice as often.
 
-**What was turned down.** To keep the wide gaps, and allow each the time that the client's pace so far suggests. That is a guess, and knows no pace for the first gap of a large message.
+## An attempt for plain clients, which was undone
 
-**The tests.** `a_long_burst_has_pings_all_through` was the expected failure, and `a_watcher_is_asked_to_confirm_all_through_its_window` is new. `a_burst_brings_too_few_pings_to_pass_for_a_flood` counted all pings of a burst,
-which is what the bug came from. It now counts the unanswered ones. The cases of both finds hold, and so do those of players-1, 3 and 4.
+0b7c72ac kept a ping after every 8 KiB, and held the output back at the node while 32 were unanswered. It numbered them too, since a client may answer only the last of several, which makes their count leak.
+The cases of tried-turns-1, and of players-1, 3 and 4, all held with it.
 
-**The cost.** A watched plain client gets 256 KiB in a round trip, which is 2.5 MB a second at 100 ms. One that never answers a ping waits once, for 12 to 24 s. An actor hears of its watchers' confirmations twice as often. A moving socket's image has changed.
+Its tester, a model, found two new bugs within half an hour; again-clients-1 and 2.
+
+- What a proxy used to take now stayed in the node's pool of output. When 60 clients paused for 8 s behind a broadcast of 600 KB, 14 were closed. On lines of 25 KB a second, 5 were. Before, none was.
+- The window capped far clients. We had reckoned with 256 KiB in a round trip. But a message just over 8 KiB has two pings, so it was 128 KiB, and a client that was offered 830 KB a second got 639, and fell behind without end.
+
+We had seen that held output stays in the pools, and wrongly took it for no worse than a slow reader without a proxy. A close is worse than a false absence, so the edge is as it was, and so is the leak of the count.
+
+**Untried.** To hold nothing, keep the wide gaps, and let a silence last as long as the gap before the next unanswered ping takes at some least rate. That closes nobody, and only reports a client late that drops out in a burst.

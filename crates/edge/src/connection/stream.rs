@@ -58,9 +58,9 @@ impl Stream {
         Ok(if opened { Step::Progress } else { Step::Starved })
     }
 
-    /// Turns frames into output, in as few records as they fit. Some `may_wait` for pongs.
-    pub(super) fn seal(&mut self, may_wait: bool) -> Result<(), TlsError> {
-        let plaintext = self.websocket.take_output(may_wait);
+    /// Turns all frames that wait into output, in as few records as they fit.
+    pub(super) fn seal(&mut self) -> Result<(), TlsError> {
+        let plaintext = mem::take(&mut self.websocket.output);
         match &mut self.tls {
             _ if plaintext.is_empty() => {}
             Some(tls) => {
@@ -76,7 +76,7 @@ impl Stream {
     /// Adds WebSocket's close frame and TLS's closing alert to the output.
     pub(super) fn end(&mut self, code: u16) {
         self.websocket.close(code);
-        if let (Ok(()), Some(tls)) = (self.seal(false), &mut self.tls) {
+        if let (Ok(()), Some(tls)) = (self.seal(), &mut self.tls) {
             tls.end(&mut self.output);
         }
         self.tls = None;
@@ -93,13 +93,12 @@ impl Stream {
     }
 
     pub(super) fn unsent_bytes(&self) -> usize {
-        self.output.len() + self.websocket.pings.waiting_bytes() + self.websocket.output.len()
+        self.output.len() + self.websocket.output.len()
     }
 
     /// The same with the room around them.
     pub(super) fn output_memory(&self) -> usize {
-        let WebSocket { pings, output, .. } = &self.websocket;
-        self.written + self.output.len() + pings.waiting_bytes() + output.capacity()
+        self.written + self.output.len() + self.websocket.output.capacity()
     }
 
     pub(super) fn unparsed_bytes(&self) -> usize {

@@ -2,7 +2,6 @@
 
 pub mod call;
 mod frame;
-mod pings;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -15,7 +14,6 @@ use httparse::Header;
 use serde::{Deserialize, Serialize};
 
 use self::frame::{Frame, Opcode};
-use self::pings::Pings;
 use self::upgrade::Opening;
 
 /// The two kinds of WebSocket message, and what takes their place in a [`call`].
@@ -77,7 +75,7 @@ pub(crate) struct WebSocket {
     stage: Stage,
     /// A message whose last fragment has not come.
     unfinished: Option<(Kind, BytesMut)>,
-    pub(crate) pings: Pings,
+    pub(crate) unanswered_pings: u8,
 }
 
 pub(crate) const NORMAL_CLOSURE: u16 = 1000;
@@ -136,28 +134,11 @@ impl WebSocket {
         }
     }
 
-    /// Output that waits has pings on their way, and more would pile up behind it.
     pub(crate) fn ping(&mut self) {
-        if self.stage == Stage::Open && !self.pings.hold_output() {
+        if self.stage == Stage::Open {
+            self.unanswered_pings = self.unanswered_pings.saturating_add(1);
             frame::put(&mut self.output, Opcode::Ping, &[]);
         }
-    }
-
-    /// Puts one of the [`Pings`] behind the output so far.
-    pub(crate) fn ping_between(&mut self) {
-        if self.stage == Stage::Open {
-            self.pings.add_stretch(&self.output);
-            self.output.clear();
-        }
-    }
-
-    /// Takes the output, but for what `may_wait` for pongs.
-    pub(crate) fn take_output(&mut self, may_wait: bool) -> BytesMut {
-        let mut ready = self.pings.release(may_wait);
-        if !(may_wait && self.pings.hold_output()) {
-            ready.unsplit(std::mem::take(&mut self.output));
-        }
-        ready
     }
 
     pub(crate) fn is_call(&self) -> bool {
@@ -259,7 +240,7 @@ impl WebSocket {
         };
         let (kind, message) = match opcode {
             Opcode::Pong => {
-                self.pings.note_pong(&payload);
+                self.unanswered_pings = self.unanswered_pings.saturating_sub(1);
                 return Ok(Step::Chatter);
             }
             Opcode::Ping => {

@@ -22,7 +22,7 @@ use crate::{
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 /// One that has taken this much in that time has as long again.
 const CLOSING_PROGRESS_BYTES: u64 = 32 << 10;
-/// So has one that has sent a little, once for each unanswered ping between its output. A pong for a closed socket
+/// So has one that has sent a little, once for each ping that was between its output. A pong for a closed socket
 /// would reset it.
 const PONG_BYTES: RangeInclusive<usize> = 1..=32 << 10;
 /// A kernel doesn't report an acknowledgement, so it is asked. The pauses double from the first of these to the second.
@@ -60,7 +60,6 @@ impl Table {
             connection.take_progress();
             connection.was_a_call = connection.stream.websocket.is_call();
             connection.stream.end(code);
-            connection.pongs_owed = connection.stream.websocket.pings.unanswered();
             self.closing_deadlines.push_back((Instant::now() + CLOSING_TIMEOUT, id));
             self.want_write(id);
             self.want_turn(id);
@@ -71,8 +70,8 @@ impl Table {
     pub(super) fn stop_closing(&mut self, id: ConnectionId, now: Instant) {
         let reads_on = |it: &mut Connection| {
             let sends_pongs =
-                PONG_BYTES.contains(&mem::take(&mut it.ignored_bytes)) && it.pongs_owed > 0;
-            it.pongs_owed = it.pongs_owed.saturating_sub(1);
+                PONG_BYTES.contains(&mem::take(&mut it.ignored_bytes)) && it.pings_between > 0;
+            it.pings_between = it.pings_between.saturating_sub(1);
             (it.take_progress() >= CLOSING_PROGRESS_BYTES && it.undelivered_bytes() > 0)
                 || sends_pongs
         };

@@ -9,7 +9,6 @@ use decant_core::ids::ConnectionId;
 use super::{Stage, Table, find};
 
 /// A connection that has had no output for one such period gets WebSocket's own ping. So it is idle for less than two.
-/// Output that has waited so long for a pong goes on without.
 const PERIOD: Duration = Duration::from_secs(12);
 
 impl Table {
@@ -20,7 +19,6 @@ impl Table {
     pub(super) fn keep_alive(&mut self, id: ConnectionId, now: Instant) {
         let Some(connection) = find(&mut self.slots, id) else { return };
         if !std::mem::take(&mut connection.has_had_output) && connection.stage == Stage::Live {
-            connection.stream.websocket.pings.give_up();
             connection.stream.websocket.ping();
             self.want_write(id);
         }

@@ -51,10 +51,7 @@ impl Connection {
         let Sending { unacknowledged_bytes: bytes, retransmits, backoffs } = *sending;
         if bytes > 0 && (retransmits >= STUCK_RETRANSMITS || backoffs >= STUCK_BACKOFFS) {
             Outflow::Stuck
-        } else if bytes > LITTLE_BYTES
-            || (bytes > 0 && self.full)
-            || self.stream.websocket.pings.hold_output()
-        {
+        } else if bytes > LITTLE_BYTES || (bytes > 0 && self.full) {
             Outflow::Flowing
         } else if self.stream.unsent_bytes() > LITTLE_BYTES {
             Outflow::Queued
@@ -80,12 +77,9 @@ impl Connection {
     }
 
     /// Whether its client is taking much output at this very moment, or waits for this thread to write it.
-    /// Output that waits for a pong shows neither.
     pub(super) fn is_downloading(&self) -> bool {
         let sending = self.sending();
         sending.backoffs == 0
-            && (sending.unacknowledged_bytes > LITTLE_BYTES
-                || !self.stream.websocket.pings.hold_output())
             && matches!(self.outflow(&sending), Outflow::Flowing | Outflow::Queued)
     }
 }

@@ -6,8 +6,7 @@
 //! answering puts it off: a ping that went out late or waits behind a download, input that is left
 //! unread, and packets that a [move](super::passages) holds up.
 //!
-//! A proxy can hide a download, and a ping behind it. So a watched connection also has pings between its output,
-//! which goes on as those are answered.
+//! A proxy can hide a download, and a ping behind it. So a watched connection also has pings between its output.
 
 use std::time::{Duration, Instant};
 
@@ -15,17 +14,17 @@ use decant_core::ids::ConnectionId;
 use serde::{Deserialize, Serialize};
 
 use super::{Stage, Table, find, room::Permit};
-use crate::{
-    EdgeEvent, Kind,
-    connection::{Connection, STOP_READING_BYTES},
-};
+use crate::{EdgeEvent, Kind, connection::Connection};
 
 /// A connection is silent after this many steps in which nothing came.
 const STEPS_TO_SILENCE: u32 = 4;
 /// In at least this many of them nothing kept its client from answering.
 const STEPS_TO_ANSWER: u32 = 2;
-/// The most output between two pings.
+/// The least output between two pings.
 const BYTES_PER_PING: usize = 8 << 10;
+/// One message has at most so many, and beyond as many unanswered ones each gap is twice the last. Node's `ws`
+/// hangs up at 60.
+const DENSE_PINGS: u8 = 32;
 /// A client that has lately sent more than this gets no pings between its output. Its pong could wait behind its
 /// upload, and some stop reading meanwhile.
 const BUSY_UPLOAD_BYTES: usize = 64 << 10;
@@ -122,26 +121,27 @@ impl Presence {
 }
 
 impl Connection {
-    /// Whether a pong would be read as soon as its client has read the ping.
-    pub(in crate::connection) fn are_pongs_prompt(&self) -> bool {
-        !self.paused
-            && self.permit != Permit::Awaited
-            && self.presence.uploaded_bytes <= BUSY_UPLOAD_BYTES
-            && self.stream.unsent_bytes() < STOP_READING_BYTES
-    }
-
     pub(super) fn send(&mut self, kind: Kind, payload: &[u8], may_ping: bool) {
-        let pings = may_ping && self.presence.is_watched && self.are_pongs_prompt();
         let (websocket, presence) = (&mut self.stream.websocket, &mut self.presence);
-        if !pings || kind == Kind::Http || payload.is_empty() {
+        let uploads = self.paused
+            || self.permit == Permit::Awaited
+            || presence.uploaded_bytes > BUSY_UPLOAD_BYTES;
+        if !may_ping || !presence.is_watched || uploads || kind == Kind::Http || payload.is_empty()
+        {
             return websocket.send(kind, payload);
         }
+        // Growing fragment by fragment would leave up to half of the buffer unused.
+        websocket.output.reserve(payload.len() + payload.len() / 256 + 16);
         for start in (0..payload.len()).step_by(BYTES_PER_PING) {
             let part = start..payload.len().min(start + BYTES_PER_PING);
             presence.unpinged_bytes += part.len();
-            if presence.unpinged_bytes > BYTES_PER_PING {
+            let doublings = websocket.unanswered_pings.saturating_sub(DENSE_PINGS);
+            let gap = BYTES_PER_PING.saturating_mul(2usize.saturating_pow(doublings.into()));
+            let share = payload.len().div_ceil(DENSE_PINGS.into());
+            if presence.unpinged_bytes > gap.max(share.next_multiple_of(BYTES_PER_PING)) {
                 presence.unpinged_bytes = part.len();
-                websocket.ping_between();
+                self.pings_between = self.pings_between.saturating_add(1);
+                websocket.ping();
             }
             websocket.send_fragment(kind, payload, part);
         }
