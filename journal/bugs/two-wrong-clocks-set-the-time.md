@@ -15,9 +15,12 @@ And the wait for the absent ran while three members were *alive*, which includes
 That story then failed with the final rule too, for an older reason. A node told its peers the number of living members, which after a kill of all counted the old runs beside the new. So two of three nodes waited for
 most of five, for as long as the third stayed off. A node now tells only the number of machines.
 
+**The fix bred a bug,** which a tester of the fixes, a model, found. Three nodes were now a bare majority of five, whose time is that of the earliest clock. So one clock that was behind set it, and it leapt after ten seconds.
+A node that has just started now takes a first time only if most clocks agree on it. That also holds for three nodes of five, which had the same flaw before.
+
 **What is left.** If the directory has only three members left, and two wrong ones run alone for over ten seconds, they set the time. That is the known issue of most clocks at a start.
 The directory could keep the size that the cluster had some minutes ago. But a cluster that has truly shrunk to three would then need all three at its next start.
 
-**The tests.** `two_wrong_machines_set_no_time_while_they_declare_the_others_dead`, `nor_do_they_after_a_restart` and `nor_do_they_as_the_first_of_a_new_cluster`. Each failed without the fix.
+**The tests.** `two_wrong_machines_set_no_time_while_they_declare_the_others_dead`, `nor_do_they_after_a_restart`, `one_clock_of_three_that_is_behind_at_a_start_makes_no_timer_early` and `nor_do_they_as_the_first_of_a_new_cluster`. Each failed without the fix.
 
-**The cost.** If only two of three nodes start again after a stop of all, turns wait for ten seconds.
+**The cost.** If only two of three nodes start again after a stop of all, or one of their three clocks is wrong, turns wait for ten seconds.

@@ -311,6 +311,11 @@ impl Clock {
         of_neighbours: WallTime,
         of_panel: Option<WallTime>,
     ) {
+        // The earliest clock of a bare majority may be the only wrong one, and the time would leap later.
+        let is_early = self.time.is_none() && self.electorate.has_just_started(self.own.instant);
+        let most = self.voters().min(CLOCK_PANEL) / 2 + 1;
+        let of_panel =
+            of_panel.filter(|it| !is_early || self.clocks_upto(*it, |it| it.least) >= most);
         let latest = self.most_lead_of_time.map(|lead| at(self.own.instant, lead));
         let is_passed = |it| of_panel.unwrap_or(of_neighbours) > it + LARGE_STEP;
         let may_step = match self.time {
@@ -341,11 +346,17 @@ impl Clock {
     }
 
     fn has_reached_most_clocks(&self) -> bool {
-        let reached = lead(self.time() + LARGE_STEP, self.own.instant);
+        self.clocks_upto(self.time(), |it| it.most) > self.voters().clamp(2, CLOCK_PANEL) / 2
+    }
+
+    /// How many of the panel's clocks are no large step ahead of `time`, by this `bound` of their readings.
+    fn clocks_upto(&self, time: WallTime, bound: fn(&Reading) -> i128) -> usize {
+        let reached = lead(time + LARGE_STEP, self.own.instant);
         let on_panel =
             self.readings.iter().filter(|it| self.is_small() || self.panel.contains(it.0));
-        let leads = on_panel.map(|(_, it)| it.most).chain([lead(self.own.wall, self.own.instant)]);
-        leads.filter(|it| *it <= reached).count() > self.voters().clamp(2, CLOCK_PANEL) / 2
+        let leads =
+            on_panel.map(|(_, it)| bound(it)).chain([lead(self.own.wall, self.own.instant)]);
+        leads.filter(|it| *it <= reached).count()
     }
 
     /// Notes that the cluster's time has reached `time`. That counts from the next pass.

@@ -18,7 +18,9 @@ pub(crate) struct Electorate {
     /// The size that the cluster has lately had, and when the wait for the absent began.
     recent: usize,
     seen_at: Instant,
-    started_at: Instant,
+    /// Until when the node has just started. That lasts while its cluster can't be founded.
+    new_until: Instant,
+    was_founded: bool,
     replicas: usize,
 }
 
@@ -27,8 +29,8 @@ impl Electorate {
     pub(crate) fn of(view: &View, replicas: usize, now: Instant) -> Self {
         let with_logs = view.members().filter(|it| !it.record.segments.is_empty());
         let names = BTreeSet::from_iter(with_logs.map(|it| &it.identity().name));
-        let recent = if view.is_founded() { names.len() } else { least_size(replicas) };
-        Self { recent, seen_at: now, started_at: now, replicas }
+        let (new_until, was_founded) = (now + ABSENT_CLOCKS_COUNT_FOR, view.is_founded());
+        Self { recent: names.len(), seen_at: now, new_until, was_founded, replicas }
     }
 
     pub(super) fn size(self, living: usize, now: Instant) -> usize {
@@ -38,8 +40,12 @@ impl Electorate {
 
     /// How many count at this node.
     pub(super) fn voters(self, living: usize, now: Instant) -> usize {
-        let has_just_started = now < self.started_at + ABSENT_CLOCKS_COUNT_FOR;
-        self.size(living, now).max(if has_just_started { least_size(self.replicas) } else { 0 })
+        let least = if self.has_just_started(now) { least_size(self.replicas) } else { 0 };
+        self.size(living, now).max(least)
+    }
+
+    pub(super) fn has_just_started(self, now: Instant) -> bool {
+        now < self.new_until
     }
 
     /// Until a node `knows_the_time`, the living may include all nodes of an earlier run, beside those that replace them.
@@ -52,6 +58,9 @@ impl Electorate {
     ) {
         if living < self.replicas || heard < self.replicas.min(CLOCKS_COMPARED + 1) {
             self.seen_at = now;
+            if !self.was_founded && !knows_the_time {
+                self.new_until = now + ABSENT_CLOCKS_COUNT_FOR;
+            }
         }
         if knows_the_time && living == self.size(living, now) {
             (self.recent, self.seen_at) = (living, now);

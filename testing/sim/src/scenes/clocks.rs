@@ -8,11 +8,11 @@ use decant_core::api::operator::Command;
 use super::inputs::is_timer;
 use super::large_clusters::tell_of;
 use super::stage::{A_ROUND, KEEPER, SAVED, plan, seeds, tell, tell_with};
-use crate::Trace;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, ensure};
 use crate::game::{Deed, REPEATS, address};
 use crate::world::{Death, Slowness, World};
+use crate::{Plan, Trace};
 
 /// By how many seconds all clocks jump ahead.
 const JUMP: u16 = 30;
@@ -898,6 +898,36 @@ fn nor_do_they_as_the_first_of_a_new_cluster() {
         world.run_for(12 * SECOND).unwrap();
         let warnings = world.status(4).unwrap().warnings.concat();
         assert!(!warnings.contains("clock"), "seed {seed}: {warnings}");
+    }
+}
+
+#[test]
+fn one_clock_of_three_that_is_behind_at_a_start_makes_no_timer_early() {
+    for is_founded in [false, true] {
+        for seed in seeds() {
+            let world = &mut World::new(Plan { nodes: 3, ..plan(seed) }, Trace::Story);
+            let hosts = [0; 3].map(|_| world.add_machine());
+            let story = |world: &mut World| {
+                if is_founded {
+                    hosts.into_iter().for_each(|host| world.start(host));
+                    world.run_for(2 * SECOND)?;
+                    hosts.into_iter().try_for_each(|host| world.stop(host, Death::Killed))?;
+                    world.run_for(60 * SECOND)?;
+                }
+                world.machines[2].wall_offset = -3600 * SECOND as i64;
+                for host in hosts {
+                    world.start(host);
+                    world.run_for(seed % 3 * 2 * SECOND)?;
+                }
+                world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+                let seat = world.sit(SAVED)?;
+                world.ask(seat, Deed::Timer { ms: 20_000, repeats: false })?;
+                world.run_for(19 * SECOND)?;
+                ensure!(!world.has_run(is_timer), Timers, "it fired early");
+                world.until("the timer", |world| world.has_run(is_timer))
+            };
+            story(world).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
+        }
     }
 }
 
