@@ -294,11 +294,10 @@ fn a_job_whose_part_is_lost_says_so_and_has_its_next_run() -> Result<()> {
         let jobs = cluster.tasks().block_on(admin.show_actor(&"decant.jobs/all".parse()?))?;
         for job in ["once", "often"] {
             let run = &jobs.contents.as_ref().expect("it is awake").state["jobs"][job]["run"];
-            for number in 0..64 {
-                let _ = cluster
-                    .tasks()
-                    .block_on(admin.reset_actor(&format!("decant.part/{run}-{number}").parse()?));
-            }
+            let parts = (0..64).map(|number| format!("decant.part/{run}-{number}").parse());
+            let parts = parts.collect::<Result<Vec<_>, _>>()?;
+            let resets = parts.iter().map(|it| admin.reset_actor(it));
+            cluster.tasks().block_on(futures_util::future::join_all(resets));
         }
         has(&list, "may have missed this run")
     })?;
