@@ -246,15 +246,17 @@ mod tests {
         assert!(bytes <= 2 * meters.limits.player.bytes_per_second, "it has sent twice its rate");
     }
 
-    /// Both show the same token, so nothing tells them apart.
+    /// The owner's is the later one.
     #[test]
-    #[should_panic(expected = "the owner was refused")]
-    fn known_issue_a_thiefs_expired_token_keeps_no_owner_out_who_has_only_that_too() {
+    #[should_panic(expected = "the owner was refused for the thief's logins")]
+    fn known_issue_a_thiefs_expired_token_keeps_no_owner_out_who_has_only_an_expired_one() {
         let mut meters = Meters::new(Config::default().access, 2);
         // The buckets' time stands still before this.
         meters.start = Instant::now() + Duration::from_secs(3600);
-        let token = payer(time::WallTime(0));
-        while meters.admit(token).is_ok() {}
-        assert!(meters.admit(token).is_ok(), "the owner was refused");
+        (0..1000).for_each(|_| _ = meters.admit(payer(time::WallTime(0))));
+        if let Err((what, why)) = meters.admit(payer(time::WallTime(1))) {
+            assert!(matches!(what, Refused::Logins), "{why:?}");
+            panic!("the owner was refused for the thief's logins");
+        }
     }
 }

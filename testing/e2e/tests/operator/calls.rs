@@ -200,15 +200,17 @@ fn a_call_with_a_key_runs_once_though_only_one_token_of_its_subject_has_backend(
 
 /// The first caller may as well be a player who has a backend's subject.
 #[test]
-#[should_panic(expected = "the backend's call got 504")]
+#[should_panic(expected = "the backend was told only that its call has run before")]
 fn known_issue_a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first() {
     let cluster = &Stage::start(crate::plan(3)).unwrap();
     let [first, second] = [false, true].map(|backend| {
         let token = cluster.token("shop", &["*"], backend);
-        post(cluster, &token, "counter/1/add", "Idempotency-Key: 1\r\n", "null").unwrap().0
+        post(cluster, &token, "counter/1/add", "Idempotency-Key: 1\r\n", "null").unwrap()
     });
-    assert_eq!(first, 200);
-    assert!(second == 200, "the backend's call got {second}");
+    assert_eq!(first.0, 200);
+    let has_run = second.0 == 504 && second.1.to_string().contains("has run before");
+    assert!(!has_run, "the backend was told only that its call has run before");
+    assert_eq!(second.0, 200, "{}", second.1);
 }
 
 #[test]

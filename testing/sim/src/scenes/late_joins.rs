@@ -129,7 +129,7 @@ fn a_join_is_not_admitted_again_after_a_sleep_that_its_devices_date_has_hidden()
 }
 
 #[test]
-#[should_panic(expected = "OnceInOrder")]
+#[should_panic(expected = "the join was admitted again")]
 fn known_issue_an_old_librarys_join_is_not_admitted_again_after_a_hidden_sleep() {
     tell_with(short_timeout, |world| {
         let player = world.add_player_with_old_library();
