@@ -82,11 +82,13 @@ mod tests {
 
     #[test]
     fn a_hook_that_is_called_off_is_not_waited_for() {
-        let command = ["sh", "-c", "sleep 20"].map(String::from).into();
+        let command = ["sh", "-c", "sleep 60"].map(String::from).into();
         let door = DoorId("10.0.0.1:443".parse().unwrap());
         let hook = Hook { command, timeout: Duration::from_secs(180) };
         let ownership = Ownership { door, generation: Generation(1) };
+        let began = Instant::now();
         let error = hook.run_unless("announce", ownership, &AtomicBool::new(true)).unwrap_err();
         assert!(error.to_string().contains("called off"), "{error}");
+        assert!(began.elapsed() < Duration::from_secs(10));
     }
 }

@@ -57,7 +57,7 @@ pub(crate) fn connect(address: SocketAddr) -> Client {
 pub(crate) fn assert_echoes(client: &mut Client, message: impl Into<Message>) {
     let message = message.into();
     client.send(message.clone()).unwrap();
-    assert!(client.read().unwrap() == message, "the echo differs");
+    assert!(read_data(client) == message, "the echo differs");
 }
 
 /// Sends 30 KB of a message of 1 MB, and leaves the edge time to give it a permit.

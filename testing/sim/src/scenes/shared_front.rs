@@ -47,11 +47,11 @@ fn a_drain_is_not_safe_while_the_balancer_sends_its_node_packets() {
 
 /// Nothing tries the tunnels between the nodes.
 #[test]
-#[should_panic(expected = "a way to every door doesn't come")]
+#[should_panic(expected = "a way round the blocked tunnel doesn't come")]
 fn known_issue_a_node_of_a_shared_front_whose_tunnel_is_blocked_gives_its_doors_away() {
     tell(|world| {
-        world.front.without_tunnel = Some(1);
-        world.until_whole()
+        (world.front.must_be_whole, world.front.without_tunnel) = (false, Some(1));
+        world.until("a way round the blocked tunnel", |world| world.door_out_of_reach().is_none())
     });
 }
 
