@@ -46,6 +46,6 @@ The first round measures those gaps instead, and half as much again is allowed. 
 
 **What stays.** If a working etcd is silent for 2 s at a time, nothing can tell an outage within 2 s. Nor does the source see an outage that only the target has: `known_issue_so_does_one_that_spares_only_the_source`.
 
-**Test.** `an_outage_of_a_slow_directory_holds_a_moving_actor_for_two_seconds_at_most`, whose player waited 4 s without the fix.
+**Test.** `an_outage_of_a_slow_directory_holds_a_moving_actor_for_two_seconds_at_most`, whose player waited 4 s without the fix. The tester's case now waits 1.6 s, also with answers of 2.6 s. The drain of `a-slow-etcd-stops-drains` took 17 s.
 
 **Cost.** With such an etcd, a move begins two answers later, and its source adds three transactions for each answer's time.

@@ -15,7 +15,7 @@
 **A wrong guess** was a race between the janitor's deletions and the note of the newest file. Printing which of the three conditions had failed ruled that out.
 
 **The fix.** The first test writes without spare files, and asserts that its frames are in one file. The layout that it used to meet by chance has a test of its own,
-`a_replica_that_has_rotted_in_an_older_file_is_damaged_though_nothing_of_it_is_left`. The second demands the exact id that follows from the copy's note, and damage wherever there is such a note.
+`a_replica_that_has_rotted_in_an_older_file_is_damaged_though_nothing_of_it_is_left`. The second demands the exact id that follows from the copy's note, and damage wherever there is such a note. A copy of the closed store must have neither, as a second reader asked.
 The third has a larger file, and fills it as far, at a quicker pace.
 
 **The cost.** None. The product is unchanged.

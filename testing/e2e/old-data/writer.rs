@@ -196,7 +196,7 @@ fn main() {
     eventually(|| check!(cluster.statuses().iter().all(|it| it.all_saved), "they still save"))
         .unwrap();
     std::thread::scope(|scope| {
-        nodes.iter().for_each(|node| _ = scope.spawn(|| cluster.terminate(node).unwrap()));
+        nodes.iter().for_each(|node| _ = scope.spawn(|| cluster.terminate_keeping_disk(node).unwrap()));
     });
     assert!(nodes.iter().all(|node| !cluster.log(node).contains("weren't saved")));
     cluster.directory().kill_all().unwrap();

@@ -162,6 +162,7 @@ fn a_folder_that_was_copied_while_in_use_opens() {
         }
     });
     loop {
+        let is_at_rest = busy.is_finished();
         let copy = tempdir().unwrap();
         for file in files(folder.path()) {
             // The file may have been deleted since it was listed.
@@ -173,12 +174,13 @@ fn a_folder_that_was_copied_while_in_use_opens() {
             u64::from_str_radix(file.file_name()?.to_str()?.strip_prefix("lost-frames-")?, 16).ok()
         });
         assert!(note.is_none() || old.inventory.damaged);
+        assert!(!is_at_rest || (old.id == id && note.is_none() && !old.inventory.damaged));
         assert!(old.id.0 == id.0 ^ note.unwrap_or(0) || old.inventory.segments.is_empty());
         if let Some(&(_, last)) = old.inventory.segments.first().filter(|it| it.0 == segment(0)) {
             assert!(old.verify(0, FIRST) == last.0 + 1 || old.inventory.damaged);
         }
         assert!(old.write(999, 1, 10));
-        if busy.is_finished() {
+        if is_at_rest {
             break busy.join().unwrap();
         }
     }

@@ -205,7 +205,7 @@ fn go_back_from_a_changed_state(nodes: &[&str], stop: fn(&Stage) -> Result<()>) 
     thread::scope(|scope| {
         let bids = changed.iter().map(|(_, line)| scope.spawn(|| line.ask(Bid(1))));
         let bids: Vec<_> = bids.collect();
-        ensure!(stage.terminate("n4")?.success(), "n4 didn't drain");
+        ensure!(stage.terminate_keeping_disk("n4")?.success(), "n4 didn't drain");
         stage.restart_with("n4", NODE, &["lots-2-gems"])?;
         let mut answers = bids.into_iter().map(|bid| bid.join().expect("it doesn't panic"));
         answers.try_for_each(|answer| check!(answer? == (2, Some(2)), "a bid was lost"))

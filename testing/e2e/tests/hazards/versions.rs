@@ -137,7 +137,7 @@ fn stop_every_node(cluster: &Cluster) -> Result<()> {
     }
     // This waits for up to three seconds, or until the first node has exited.
     let _ = retry(Duration::from_secs(3), || cluster.check_processes().err().context("all run"));
-    nodes.iter().try_for_each(|node| cluster.terminate(node).map(drop))
+    nodes.iter().try_for_each(|node| cluster.terminate_keeping_disk(node).map(drop))
 }
 
 #[test]
