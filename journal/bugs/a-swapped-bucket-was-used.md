@@ -42,3 +42,7 @@ A majority of the neighbours alone was turned down: three adjacent nodes of 400 
 while they disagree. The first reads the same bytes as one of two nodes losing the store, which must stop nobody.
 
 **The cost.** Three or four reads of a byte for each upload, not two, and it waits for the slower ones. While most nodes lack the store or can't be reached, the rest trim no log either. So it is while just half have a copy. Two messages between nodes have changed.
+
+**What a tester of this fix found** (a model; again-core-3). An upload chose its neighbours once. So a node without etcd never trimmed its log again after two others had restarted, and its actors stopped.
+They are now chosen at each repeat, and fewer than three will do if they and the node are most of its view. See `so_does_an_upload_that_began_while_its_neighbours_were_down`.
+Such a node still waits for etcd if half of the nodes in its view have left for good.

@@ -129,6 +129,26 @@ fn so_they_do_at_a_node_without_the_directory_whose_witnesses_have_all_restarted
     });
 }
 
+/// The node lacks the directory. Of its three other witnesses one stays away, and one restarts.
+#[test]
+fn so_does_an_upload_that_began_while_its_neighbours_were_down() {
+    tell_with(
+        |plan| plan.nodes = 4,
+        |world| {
+            world.place(SAVED, 0)?;
+            let seat = world.sit_at(0, SAVED)?;
+            world.cut_directory(0, u64::MAX);
+            world.power_off(1)?;
+            world.run_for(2 * A_ROUND)?;
+            world.ask(seat, Deed::Resize(400))?;
+            world.crash(2, SECOND)?;
+            world.send_from(seat, Deed::Resize(300))?;
+            world.run_for(2 * A_ROUND)?;
+            see_an_upload_count(world, seat)
+        },
+    );
+}
+
 /// An actor sleeps only once its last turn is in the store.
 fn see_an_upload_count(world: &mut World, seat: Seat) -> Verdict {
     world.ask(seat, Deed::Resize(500))?;

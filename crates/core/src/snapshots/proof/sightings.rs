@@ -82,6 +82,7 @@ impl Unseen {
             let why = format!("{} doesn't find what this node has stored", cx.view.name(node));
             return self.fail(cx, why);
         }
+        self.lookers = lookers(cx);
         self.ask(cx, number, witnesses(cx), true);
         self.ask_at = cx.after(LOOK_AGAIN_AFTER);
         true
@@ -113,13 +114,13 @@ fn are_most(sights: impl Iterator<Item = Option<Sight>>) -> bool {
 }
 
 /// Those of other zones come first, since a zone's machines may all be led to one copy. A node without the directory
-/// may not know them, and all the witnesses in its view may be gone.
+/// may not know them, and all the witnesses in its view may be gone. Fewer will do if they and this node are most of the cluster.
 fn lookers(cx: &Context) -> Vec<NodeId> {
     let mut neighbours = Vec::from_iter(cx.pinging().filter(|it| !cx.view.is_dead(*it)));
     let rank = |it: &Member| (!it.is_well(), it.identity().zone == cx.me.zone);
     neighbours.sort_by_key(|it| cx.view.member(*it).map_or((false, true), rank));
-    let needed = LOOKERS.min(cx.view.totals.living.saturating_sub(1));
-    neighbours.get(..needed).unwrap_or_default().to_vec()
+    neighbours.truncate(LOOKERS);
+    if neighbours.len() < LOOKERS.min(cx.view.totals.living / 2) { Vec::new() } else { neighbours }
 }
 
 #[cfg(test)]
