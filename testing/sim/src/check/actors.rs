@@ -30,6 +30,7 @@ pub(crate) fn check_actors(
     expired: bool,
 ) -> Result<usize, Violation> {
     let (mut post, parked) = (Post::default(), &history.parked);
+    let mut given = history.given.clone();
     for (actor, turns) in history.seen() {
         let (mut pending, mut outlived) = (Pending::default(), Pending::default());
         let mut ended = true;
@@ -46,8 +47,11 @@ pub(crate) fn check_actors(
                 outlived.effects.extend(effects);
             }
             // Only an operator may give a later life what an earlier one had parked.
-            let is_given = history.retried.contains(actor) && outlived.awaits(&turn.input);
-            if is_given { &mut outlived } else { &mut pending }.take(id, turn)?;
+            let key = outlived.stamp_of(&turn.input).map(|stamp| (actor.clone(), stamp));
+            match key.and_then(|it| given.get_mut(&it)) {
+                Some(left @ 1..) => *left -= 1,
+                _ => pending.take(id, turn)?,
+            }
             pending.add(turn);
             post.add(history, turn)?;
             ended = turn.ends();
@@ -71,11 +75,11 @@ pub(crate) fn check_actors(
 }
 
 impl Pending {
-    fn awaits(&self, input: &Input) -> bool {
+    fn stamp_of(&self, input: &Input) -> Option<Stamp> {
         match input {
-            Input::Timer(timer) => self.timers.contains_key(timer),
-            Input::Effect(effect) => self.effects.contains_key(effect),
-            _ => false,
+            Input::Timer(timer) => self.timers.get(timer).map(|it| it.2),
+            Input::Effect(effect) => self.effects.get(effect).copied(),
+            _ => None,
         }
     }
 

@@ -148,6 +148,8 @@ pub(crate) struct History {
     pub(crate) is_at_rest: bool,
     /// The actors at which the operator has had parked inputs retried.
     pub(crate) retried: BTreeSet<Address>,
+    /// How often each timer, result and answer was parked when the operator had it retried.
+    pub(super) given: BTreeMap<(Address, Stamp), u64>,
     /// The actors that have used what only the newer game can read, under an unchanged version.
     pub(crate) outgrown: BTreeSet<Address>,
     /// Why the last ask or tell of an actor has failed, as that actor was told.

@@ -54,7 +54,7 @@ impl<'a> Post<'a> {
                     let fits = history.get(*answer).input == question;
                     ensure!(fits, OnceInOrder, "{me} got {answer:?} as the answer to {to:?}");
                 }
-                let is_due = is_its_own(to) || history.retried.contains(me);
+                let is_due = is_its_own(to) || history.given.contains_key(&(me.clone(), *to));
                 ensure!(is_due, OnceInOrder, "{me} got the answer to {to:?} in a later life");
                 let mail = self.between(me, from);
                 mail.returned.extend(answer.is_none().then_some(*to));

@@ -15,6 +15,24 @@ pub(crate) struct Leftovers {
     pub(crate) partial: BTreeSet<Address>,
 }
 
+/// There is none if the body wasn't shown.
+fn note_in(input: &ParkedInput) -> Option<Note> {
+    let body = serde_json::from_value::<Vec<u8>>(input.body["$bytes"].clone());
+    body.ok().map(|it| Note::read(&it))
+}
+
+impl History {
+    /// Notes what an operator is about to have retried. Only these may run in a later life.
+    pub(crate) fn note_retry(&mut self, actor: &Address, inputs: &[ParkedInput]) {
+        for input in inputs {
+            if let ParkedSort::Timer | ParkedSort::Result | ParkedSort::Answer = input.sort {
+                self.given
+                    .extend(note_in(input).map(|it| ((actor.clone(), it.stamp), input.times)));
+            }
+        }
+    }
+}
+
 impl Leftovers {
     pub(crate) fn len(&self) -> usize {
         self.found.len()
@@ -40,16 +58,19 @@ impl Leftovers {
     ) -> Verdict {
         let mut lines = BTreeSet::new();
         for input in inputs {
-            let Ok(body) = serde_json::from_value::<Vec<u8>>(input.body["$bytes"].clone()) else {
+            let Some(Note { stamp, deed }) = note_in(input) else {
                 self.partial.insert(actor.clone());
                 return Ok(());
             };
-            let Note { stamp, deed } = Note::read(&body);
             let is_orphan =
                 matches!(stamp, Stamp::Turn(id, _) if history.is_of_an_earlier_life(id));
             let is_stuck = match (input.sort, &deed) {
-                (ParkedSort::Undelivered | ParkedSort::Answer, _) if is_orphan => true,
-                (ParkedSort::Timer | ParkedSort::Result, _) if is_orphan => true,
+                (ParkedSort::Undelivered, _) if is_orphan => true,
+                (ParkedSort::Timer | ParkedSort::Result | ParkedSort::Answer, _)
+                    if is_orphan && input.why.contains("it has outlived its actor") =>
+                {
+                    true
+                }
                 (ParkedSort::Undelivered, Deed::Bounce(deed)) => deed.never_runs_in(version),
                 (ParkedSort::Undelivered, _) => false,
                 (ParkedSort::Tell | ParkedSort::Ask, deed) if deed.always_fails() => false,

@@ -322,6 +322,8 @@ fn what_has_failed_outlives_its_actor_and_runs_in_a_later_life_only_by_order() {
                     "{parked} inputs are parked, and not its {occasion:?}"
                 );
 
+                let shown = world.show(address(MATCH))?.and_then(|it| it.contents);
+                world.history().note_retry(&address(MATCH), &shown.expect("it lives").parked);
                 world.treat_parked(name, ParkedAction::Retry)?;
                 world.run_for(SECOND)?;
                 let ran = world.history().count_turns(|turn| {
