@@ -5,6 +5,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 
 - [A JSON client that sent a map back turned its key `None` into `Some("null")`](a-key-came-back-as-a-text.md)
 - [A JSON mirror took new bytes for a list of steps](a-json-mirror-took-bytes-for-steps.md)
+- [A Rust mirror never went on after a view that its type couldn't hold](a-rust-mirror-never-asked-again.md)
 - [A Rust mirror stayed stale if its view came back unchanged](a-rust-mirror-stayed-stale.md)
 - [A `Blob` in a view froze TypeScript and C# clients](a-blob-froze-its-mirrors.md)
 - [A `migrate` ran again under turns that were acknowledged](migrate-ran-again.md)
@@ -27,11 +28,13 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A chain of large links overflowed the stack](large-links.md)
 - [A changed handler replayed the turns of the old one](a-changed-handler-replayed-old-turns.md)
 - [A check passed elements that had become another type](a-check-passed-elements-of-another-type.md)
+- [A chosen body could pass for the repeat of another call](a-chosen-body-got-anothers-answer.md)
 - [A client behind a narrow link was taken for away after its actor's move](away-behind-a-narrow-link-after-a-move.md)
 - [A client couldn't leave while a late answer was open](a-client-could-not-leave-an-open-ask.md)
 - [A client heard of a move that was taken back](a-socket-that-stayed-was-said-to-move.md)
 - [A client on the target's own machine held a drain up](a-client-on-the-targets-machine-held-a-drain-up.md)
 - [A client that came back in time lost the last deliveries of a session that had been closed meanwhile](a-closed-session-was-forgotten-early.md)
+- [A client that came back with a narrower token kept its seat](a-narrowed-token-kept-a-seat.md)
 - [A client that had gone stayed present for up to a minute](the-end-of-a-connection-went-unheard.md)
 - [A client that heard pushes stayed on a stalled path](a-client-that-heard-pushes-stayed-on-a-stalled-path.md)
 - [A client that read everything was closed as too slow for a burst of asks](a-burst-of-asks-was-too-slow.md)
@@ -68,7 +71,9 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A door refused most floats from 2^55 to 2^64 that JavaScript writes](a-door-refused-large-floats.md)
 - [A door stayed dark if its target died while the cloud assigned its address](a-late-hook-darkened-a-door.md)
 - [A door stayed dead if its source died while its target lacked the directory](dark-door.md)
+- [A door's target hung up on large downloads, and the drain said "safe"](a-doors-target-hung-up-on-downloads.md)
 - [A download that a proxy had buffered cost a reconnect](a-proxy-hid-a-download.md)
+- [A drain failed the logins of far players](a-drain-failed-far-logins.md)
 - [A drain never ended if every target was slow to claim](slow-target-never-claims.md)
 - [A drain offered its shards to the same two refusing nodes for ever](same-refusing-nodes.md)
 - [A drain said "safe" while a log had two replicas](safe-with-two-replicas.md)
@@ -82,6 +87,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A drain waited without a word for a target that had lost the directory](unsettled-move.md)
 - [A draining node reset a login that had just connected](a-closing-entrance-reset-a-login.md)
 - [A few accounts held up every large message on a node](stalled-uploads.md)
+- [A firewall that blocked only the tunnel shut players out](a-blocked-tunnel-shut-players-out.md)
 - [A flood on the admin port failed health checks, and cut the node from the directory](flood-on-the-admin-port.md)
 - [A forwarder exited as safe while nobody else carried the address](a-holder-left-the-address-to-nobody.md)
 - [A forwarder that had no nodes took the address from a living cluster](a-forwarder-without-nodes-took-the-address.md)
@@ -95,9 +101,11 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A handover went back to an older token, and stayed there](a-handover-went-back-to-an-older-token.md)
 - [A hello that waited for a provider's key was lost if its socket moved](hello-lost-in-a-move.md)
 - [A job that was to begin now skipped its first run](a-job-skipped-its-first-run.md)
+- [A job's first run lost its offset, and an import took 13 for a year](a-jobs-time-lost-its-offset.md)
 - [A join that had been admitted was reported as denied](an-admitted-join-was-denied.md)
 - [A join that waited stayed young, and ran `on_join` again](a-waiting-join-stayed-young.md)
 - [A join that was refused was admitted all the same](a-refused-join-was-admitted.md)
+- [A join took the place of an open channel in a resume](a-join-took-a-resumes-place.md)
 - [A join was called refused by those who couldn't know](a-join-in-doubt-was-called-refused.md)
 - [A join was put off until its token had expired, and was denied](a-join-was-put-off-until-its-token-expired.md)
 - [A jump of the clocks fired timers early for some seconds after a move or a recovery](timers-early-after-a-move.md)
@@ -145,9 +153,11 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A node said that it had saved all while its log still held a shard](all-saved-was-said-too-early.md)
 - [A node stayed with a member of etcd that lagged](lagging-etcd-member.md)
 - [A node that alone lacked the directory stopped for good once its two replicas had restarted](a-writer-without-the-directory-kept-dead-replicas.md)
+- [A node that died just after it had been slow was given up late](a-slow-node-was-given-up-late.md)
 - [A node that had been declared dead took connected clients for away](away-at-a-node-that-was-declared-dead.md)
 - [A node that lost its large packets got a door back after each death](a-wrong-mtu-got-doors-back.md)
 - [A node that restarted itself could die of SIGPIPE](sigpipe-in-a-restart.md)
+- [A node that started with a wrong clock ignored bars, and refused passes](a-wrong-clock-judged-bars-for-good.md)
 - [A node that waited for the founding needed etcd to stop](an-unfounded-node-needed-etcd-to-stop.md)
 - [A node that was "safe to switch off" took actors and replicas again](drained-node-comes-back.md)
 - [A node that was late took in more chat than it counted](a-late-pass-took-in-too-much-chat.md)
@@ -176,6 +186,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A permit stayed behind a moved upload](a-permit-stayed-behind-a-moved-upload.md)
 - [A player could multiply its rate by the number of gateways](rates-were-per-gateway.md)
 - [A player was closed for asking for more at once than is kept for it](a-player-asked-for-more-than-is-kept.md)
+- [A player who hung up escaped its rate of answers](hang-ups-escaped-the-rate-of-answers.md)
 - [A player who sent faster than its rate of bytes was closed as too slow](closed-behind-the-rate-of-bytes.md)
 - [A player whose token had expired lost the last deliveries of a sleeper](a-sleeper-kept-its-last-deliveries.md)
 - [A player's choice of a key spoiled every JSON mirror](a-key-was-spelled-by-its-neighbours.md)
@@ -278,6 +289,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [After a salvage, a job ran twice](a-job-ran-twice-after-a-salvage.md)
 - [After a salvage, a repeating job never ran again](a-job-never-ran-again-after-a-salvage.md)
 - [After a salvage, letters of turns that weren't lost ran twice](salvage-repeats-letters.md)
+- [After a step of the cluster's clock, a call with a key ran twice](a-step-of-the-clock-dropped-receipts.md)
 - [After one failed shared check, a hot replayed room fell behind for good](a-room-stayed-careful.md)
 - [After the upgrade, one machine's former clock set the cluster's](an-old-actors-time-set-the-clusters-clock.md)
 - [All nodes exited with 0, though a crashed run's log was still needed](a-stop-left-a-dead-log-behind.md)
@@ -312,8 +324,10 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An idle holder can't leave if no forwarder's packet reaches the front](an-idle-holder-cannot-leave.md)
 - [An import didn't check timers](an-import-did-not-check-timers.md)
 - [An import exited with 0 though it left its actor alone](an-import-exited-with-0-though-it-left-its-actor-alone.md)
+- [An import ran a `migrate` that was closed](an-import-ran-a-closed-migration.md)
 - [An import ran twice, and undid answered turns](an-import-ran-twice.md)
 - [An import refused `0.1`, and ordinary dates](an-import-refused-ordinary-values.md)
+- [An import whose outcome was in doubt exited with 7](an-import-in-doubt-exited-with-7.md)
 - [An imported tick lost its beat](an-imported-tick-lost-its-beat.md)
 - [An interrupted `directory recover` couldn't be run again](an-interrupted-recovery-could-not-be-repeated.md)
 - [An object's passing errors undid a deletion for good](passing-errors-undid-a-deletion.md)
@@ -342,7 +356,9 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [C# merged the elements of a set, and TypeScript the keys of a map](libraries-merged-elements-and-keys.md)
 - [C# refused a collection of the game's own for its `IsReadOnly`](a-read-only-collection-was-refused.md)
 - [Calls ignored the limit on a player's new actors](calls-ignored-the-limit-on-new-actors.md)
+- [Changes that milder rules had admitted still changed values](admitted-changes-still-changed-values.md)
 - [Chat in a large room filled its node](chat-filled-a-large-room.md)
+- [Chat piled up for the gateway's assistant](chat-piled-up-for-the-assistant.md)
 - [Checkpoints restarted large turns' writes for ever, and no shard left](checkpoints-restarted-large-turns.md)
 - [Clients hung at a node whose event loop was stuck](stuck-event-loop.md)
 - [Clients that had read everything were closed as too slow](late-acknowledgements.md)
@@ -352,15 +368,18 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Connections lost their meters if their door's move failed in a pick](a-failed-pick-lost-its-meters.md)
 - [Correcting one machine's clock put the cluster's clock ahead](a-slewed-clock-drove-the-clusters.md)
 - [Ctrl-C took 90 s on a development node with ticking actors](a-busy-node-never-had-saved-all.md)
+- [Deleted data stayed in a file that a wrong clock had dated](a-file-from-the-future-stayed-young.md)
 - [Deleted data stays in an object that has another actor's damaged bytes](deleted-data-stays-in-a-damaged-object.md)
 - [Disks that went back by less than a checkpoint lost turns without a word](disks-went-back-by-less-than-a-checkpoint.md)
 - [Disks that were all slow stopped a cluster, also after the load had gone](slow-disks-stopped-a-cluster.md)
 - [Doors and fronts went dark for good when their interface was made anew](a-new-interface-left-doors-dark.md)
+- [Doors didn't even out while two nodes had lost each other](doors-stayed-uneven-across-a-cut.md)
 - [Dropping a failed turn's state ended node after node](dropping-a-state-ended-nodes.md)
 - [Early clients got nothing of an actor that ended before their joins](early-clients-missed-an-actors-last-words.md)
 - [Early clients had no join of their own](early-clients-had-no-join-of-their-own.md)
 - [Elements that had merged were compared each with each](merged-twins-were-compared-each-with-each.md)
 - [Elements that merged still hung a turn if a field was renamed](merging-elements-still-hung-a-turn.md)
+- [Expired tokens have budgets of their own](expired-tokens-have-budgets-of-their-own.md)
 - [Exports that began together took each other's pages](exports-took-each-others-pages.md)
 - [Exports took turns only for a minute](exports-took-turns-only-for-a-minute.md)
 - [Fetches of tokens hung, came late or came too slowly](fetches-of-tokens-got-in-each-others-way.md)
@@ -373,6 +392,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [From a slow store, large actors never woke](slow-reads.md)
 - [Full windows made a door unmovable](full-windows-made-a-door-unmovable.md)
 - [Garbage stayed while some nodes lacked the directory or the store](garbage-stayed-beside-a-node-without-the-directory.md)
+- [HAProxy goes on dialling a frozen node](haproxy-dials-a-frozen-node.md)
 - [Idle nodes each zeroed 8 MB just after their start](idle-nodes-zeroed-spare-files.md)
 - [In C#, a loading screen ended a new session](loading-screen.md)
 - [In TypeScript, a new token overtook the tells before it](a-token-overtook-the-tells-before-it.md)
@@ -381,7 +401,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [In a user namespace, a drain broke busy connections](a-user-namespace-broke-busy-connections.md)
 - [Inputs that waited for room were still lost at their actor's end](the-last-call-missed-inputs.md)
 - [Jobs that came due together filled the admin ports](jobs-filled-the-admin-ports.md)
-- [Keyed pushes that are never confirmed now and then grow a node by over 100 MB](unconfirmed-keyed-pushes-pass-their-limit.md)
+- [Keyed pushes that were never confirmed now and then grew a node by over 100 MB](unconfirmed-keyed-pushes-pass-their-limit.md)
 - [Keys that had become equal were merged under one version](equal-keys-were-merged.md)
 - [Large shapes didn't fit into the directory](large-shapes-did-not-fit-the-directory.md)
 - [Late packets were refused for their timestamps](late-packets-were-refused-for-their-timestamps.md)
@@ -390,6 +410,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Letters waited for an actor that had gone on](letters-waited-for-an-actor-that-had-gone-on.md)
 - [Mail between two nodes that had lost only each other waited for ever](two-nodes-cut.md)
 - [Mail for a node that had died long ago kept a roll from beginning](mail-for-a-forgotten-node.md)
+- [Many recoveries at once starved their own cluster](recoveries-starved-their-cluster.md)
 - [Mirrors merged and dropped rows once a map's key had gained a field](a-mirror-merged-rows-after-a-release.md)
 - [Mirrors stayed stale after their quarantine was lifted](mirrors-stayed-stale-after-a-lift.md)
 - [New actors swelled the batch of a log that could not commit](new-actors-swelled-a-stuck-batch.md)
@@ -441,7 +462,9 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [One wrong bit in a manifest restored every actor empty](unchecked-manifest.md)
 - [Orders that were refused took effect](refused-orders-took-effect.md)
 - [Other mail on a link could stop a room for good](other-mail-stopped-a-room.md)
+- [Parked timers and results ended with their actor](failed-timers-ended-with-their-actor.md)
 - [Passing on a deep `Opaque` ended a C# client's session](a-deep-opaque-ended-a-session.md)
+- [Plain clients held a drain up once their door's target had filled up](a-doors-target-filled-up.md)
 - [Plain clients were closed for being behind with their view](plain-spectators-were-closed.md)
 - [Players stayed present after their door's target had died](players-stayed-present-after-their-doors-target-died.md)
 - [Players who read at once lost their channels because their node was slow](closed-for-a-slow-node.md)
@@ -511,6 +534,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Thousands of accounts took a handler from everybody](a-mob-took-a-handler.md)
 - [Three kinds of connection that no fix can keep](connections-that-no-fix-can-keep.md)
 - [Three slow downloads held up every larger delivery of their node](slow-downloads-held-up-others.md)
+- [Three tests of the store depended on a race](store-tests-raced-the-janitor.md)
 - [Timers fired early if the clocks jumped as their node died](a-dead-node-missed-a-jump.md)
 - [Timers fired early on a node that hadn't seen the jump, and late after a pause](timers-fired-early-where-no-jump-was-seen.md)
 - [Timers fired early when most clocks jumped ahead](timers-followed-a-jump-of-most-clocks.md)
@@ -521,7 +545,9 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Two bad pointers at once ended a process for good](two-faults-at-once.md)
 - [Two drains waited for another node, which alone lacked the directory](drains-waited-for-a-node-without-the-directory.md)
 - [Two seconds of trouble at the last node of a build left replayed actors waiting for an operator](a-hiccup-left-actors-without-their-build.md)
+- [Two stranded nodes restarted together, though one kept the other's log](two-stranded-nodes-restarted-together.md)
 - [Two wrong clocks of seven took the cluster's clock along](the-few-that-were-up-set-the-clock.md)
+- [Two wrong clocks still set the cluster's time at a start](two-wrong-clocks-set-the-time.md)
 - [Two zones that had lost only each other killed each other's nodes](two-zones-killed-each-other.md)
 - [TypeScript's `close` succeeded, and tells had not run](a-close-missed-a-new-channel.md)
 - [Values that were acknowledged, and didn't come back](values-that-do-not-come-back.md)
@@ -554,3 +580,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [`parked discard` destroyed the letters that it promised to spare](a-discard-destroyed-letters-that-were-held-up.md)
 - [`read.token` could shut out the admin and `/healthz`](the-read-token-filled-the-admin-port.md)
 - [`read.token` saw values of states](the-read-token-saw-values-of-states.md)
+- [`set-clock` and a restore went by the wrong clock](orders-went-by-the-wrong-clock.md)

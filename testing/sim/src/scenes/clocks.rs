@@ -896,8 +896,8 @@ fn nor_do_they_as_the_first_of_a_new_cluster() {
             world.run_for(if host == 1 { 3 * SECOND } else { 0 }).unwrap();
         }
         world.run_for(12 * SECOND).unwrap();
-        let warnings = world.status(4).unwrap().warnings.concat();
-        assert!(!warnings.contains("clock"), "seed {seed}: {warnings}");
+        let (time, right) = (world.status(0).unwrap().time.unwrap(), world.clocks(4, 0).wall);
+        assert!(time.0.abs_diff(right.0) < SECOND, "seed {seed}: it is {time:?} at {right:?}");
     }
 }
 
