@@ -1,0 +1,27 @@
+# Leads that nobody has traced
+
+Testers, all models, saw or read each of these at 32def5af or just after. None has been repeated with a control, so none is among the known issues. Each may be a documented limit, or a tester's own rig.
+
+**Seen.**
+
+- A keyed call once got a final 404, and yet had run. Probably a try that the caller had given up arrived later.
+- With 30 unread answers of 3.6 MB on a node, its drain took 11 to 23 s, and its actors stood still for most of that.
+- One run with large views on overloaded cores had 34 false calls of `on_away`.
+- A stop of all nodes didn't end while one node lacked the store or etcd.
+- When three of five nodes came back after a stop, some actors waited.
+- A backup failed beside a dead node and a second fault.
+- The last drain under a cut between two nodes was refused for lack of room.
+- A restarted node wasn't active after 40 s, while etcd's answers took 880 ms.
+- A large step by `set-clock` gives the calls that are under way a 504.
+- A room where 12,000 players who had gone had each left a timer took 78% of a core for a tick of 16 ms.
+
+**Only read.**
+
+- A recovery that folds a log waits 10 s or more for each unreadable object.
+- A job's listing needs every owner's admin port, so a firewall may stop it as [a cut does](bugs/a-job-stands-still-across-a-cut.md).
+- A backup has no time of the cluster's. So a cluster that is restored from one whose clock was ahead could leap when a sleeper wakes.
+- A ban that is posted without an order, to a node that hasn't compared its clock yet, is dated by that machine's.
+- A node that started without the store keeps an old note of the store's mark, and is in doubt if etcd goes out before the store is back.
+
+**What the last record of requests didn't check.** It had 616,731 turns in eleven runs, and none was lost, repeated or out of order. Its checker noticed 41 of 43 planted errors, and missed a rewind that wasn't told.
+It didn't cover B9 and B11 to B14 at their sizes, G8c with slow links or balancers, nor D2 to D6, D33 to D36, D43, D45, D57, D72 to D78, D80 to D82, D101, D102, D106, D111 and D120.
