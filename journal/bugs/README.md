@@ -100,6 +100,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A handover looked like a drop once its drain was cancelled](cancelled-handover-looked-like-a-drop.md)
 - [A handover went back to an older token, and stayed there](a-handover-went-back-to-an-older-token.md)
 - [A hello that waited for a provider's key was lost if its socket moved](hello-lost-in-a-move.md)
+- [A job stands still while two nodes have lost only each other](a-job-stands-still-across-a-cut.md)
 - [A job that was to begin now skipped its first run](a-job-skipped-its-first-run.md)
 - [A job's first run lost its offset, and an import took 13 for a year](a-jobs-time-lost-its-offset.md)
 - [A join that had been admitted was reported as denied](an-admitted-join-was-denied.md)
@@ -149,6 +150,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A node closed clients whose large messages it had itself left unread](unread-senders-were-closed.md)
 - [A node hung up on clients that read JSON steadily](json-readers-were-hung-up.md)
 - [A node in a container lost an early SIGTERM, and a forwarder outlived one](a-process-missed-its-sigterm.md)
+- [A node on a copy of the store keeps the directory's mark there](marks-go-to-a-copy-of-the-store.md)
 - [A node on another store said that it was safe, and came back](a-node-on-another-store-said-safe.md)
 - [A node said that it had saved all while its log still held a shard](all-saved-was-said-too-early.md)
 - [A node stayed with a member of etcd that lagged](lagging-etcd-member.md)
@@ -242,6 +244,8 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A short cut slowed the next failover, and a restart hid a death from a probe](a-short-cut-slowed-the-next-failover.md)
 - [A short disk kept real-time actors unsaved, and let an import land late](saves-and-orders-waited-for-the-store.md)
 - [A sick node that was needed began and stopped emptying several times a second](a-sick-node-flapped.md)
+- [A simulated slow link became 6% slower](a-slow-link-became-slower.md)
+- [A sleeper woke in step with the collector, for ever](a-sleeper-woke-in-step-with-the-collector.md)
 - [A slow client never got the last keys](a-slow-client-never-got-the-last-keys.md)
 - [A slow client was closed because it hardly used its credit](unused-credit-closed-slow-clients.md)
 - [A slow node filled a whole actor, and its clients were closed for that](a-slow-node-filled-an-actor.md)
