@@ -1,7 +1,6 @@
 //! Logs one backtrace for each place at which the game's code panics.
 
 use std::{
-    backtrace::Backtrace,
     collections::BTreeSet,
     sync::{
         Mutex, PoisonError,
@@ -10,10 +9,12 @@ use std::{
     thread,
 };
 
+use backtrace::{Backtrace, BacktraceFrame, BacktraceSymbol};
+
 use crate::tuning::observing::BACKTRACE_FRAMES;
 
 static PLACES: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
-/// Whether a backtrace is being captured or resolved. The standard library has one lock for both, and a turn that
+/// Whether a backtrace is being captured or resolved. Their library has one lock for both, and a turn that
 /// slept on that lock would count as hung.
 static IS_TRACING: AtomicBool = AtomicBool::new(false);
 
@@ -41,9 +42,10 @@ impl Drop for Tracing {
 /// Must be called from the panic's hook. Finding the frames' names takes long, so another thread does.
 pub(crate) fn log_first_backtrace(at: &str) {
     let Some(right) = Tracing::begin(at) else { return };
-    let (at, frames) = (at.to_owned(), Backtrace::force_capture());
+    let (at, frames) = (at.to_owned(), Backtrace::new_unresolved());
     let log = move || {
-        let backtrace = frames_of_the_game(&frames.to_string());
+        let backtrace = frames_of_the_game(frames.into());
+        backtrace::clear_symbol_cache();
         drop(right);
         tracing::warn!(at, backtrace, "the first panic at this place");
     };
@@ -51,21 +53,27 @@ pub(crate) fn log_first_backtrace(at: &str) {
     drop(thread::Builder::new().name("backtrace".into()).spawn(log));
 }
 
-/// The frames between the panic's own and the protocol's, on one line.
-fn frames_of_the_game(backtrace: &str) -> String {
-    let mut frames = Vec::<String>::new();
-    for line in backtrace.lines().map(str::trim) {
-        match (line.strip_prefix("at "), frames.last_mut()) {
-            (Some(place), Some(frame)) => *frame += &format!(" ({place})"),
-            _ => frames.push(line.split_once(": ").map_or(line, |(_, name)| name).into()),
-        }
-    }
-    let hook = frames.iter().position(|it| it.contains("__rust_end_short_backtrace"));
-    let frames = frames.into_iter().skip(hook.map_or(0, |at| at + 1));
-    let frames = frames
+/// The frames between the panic's own and the protocol's, on one line. It resolves no further ones, since the
+/// outermost are the C library's, whose symbols can take 30 MB.
+fn frames_of_the_game(frames: Vec<BacktraceFrame>) -> String {
+    let names = frames.into_iter().flat_map(|mut frame| {
+        frame.resolve();
+        Vec::from_iter(frame.symbols().iter().map(describe))
+    });
+    let names = names
+        .skip_while(|it| !it.contains("__rust_end_short_backtrace"))
+        .skip(1)
         .skip_while(|it| it.contains("rust_begin_unwind") || it.starts_with("core::panicking"))
         .take_while(|it| !it.starts_with("decant_core::"));
-    Vec::from_iter(frames.take(BACKTRACE_FRAMES)).join(" <- ")
+    Vec::from_iter(names.take(BACKTRACE_FRAMES)).join(" <- ")
+}
+
+fn describe(symbol: &BacktraceSymbol) -> String {
+    let name = symbol.name().map_or_else(|| "<unknown>".into(), |it| format!("{it:#}"));
+    match symbol.filename().zip(symbol.lineno()) {
+        Some((file, line)) => format!("{name} ({}:{line})", file.display()),
+        None => name,
+    }
 }
 
 #[cfg(test)]
