@@ -24,3 +24,5 @@ It lacks the store once two of them have passed and its next trial has failed ag
 **Its tests.** `so_does_one_whose_proxy_lets_probes_pass_and_no_checkpoint`, and the next story for a limit that all share.
 
 **Its cost.** While a large upload is stuck and small ones pass, that node and its neighbours each upload as many bytes at most every 3 s. Two more messages between peers.
+
+**The trials bred a bug,** which `no_message_of_a_peer_brings_a_node_down` found. A peer could ask for a trial of any size, and the node aborted as it made room for that. It now takes none that is larger than any object.

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use crate::api::objects::ObjectRequest;
-use crate::api::tuning::objects::{PROOF_BYTES, TRIAL_EVERY, TRIAL_WITNESSES};
+use crate::api::tuning::limits::MAX_STATE_BYTES;
+use crate::api::tuning::objects::{OBJECT_BYTES, PROOF_BYTES, TRIAL_EVERY, TRIAL_WITNESSES};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
@@ -72,7 +73,9 @@ impl Trials {
     pub(super) fn begin(&mut self, cx: &mut Context, key: &str, asker: NodeId, bytes: u64) -> bool {
         let now = cx.now.instant;
         let is_free = self.running.is_none() && cx.is_past(self.next);
-        if !is_free || !cx.store.is_proven || !cx.store.still_stores(now) {
+        // An object has its usual size, and one more actor at most.
+        let could_be_stored = bytes <= (OBJECT_BYTES + MAX_STATE_BYTES) as u64;
+        if !is_free || !could_be_stored || !cx.store.is_proven || !cx.store.still_stores(now) {
             return false;
         }
         let parts = (0..bytes as usize).step_by(PROOF_BYTES).map(|start| {
