@@ -38,9 +38,25 @@ The same with the fixes of format 13, whose twelve runs also passed every check,
 
 The main number is over a quarter higher in `busy-rooms` and `heavy-state`, in all four pairs. Two runs can't settle that, and nobody has traced it. The 11% of memory didn't show again.
 
+The same at 9514f0b0, where all twelve runs passed too, with no reconnect:
+
+| workload | figure | 9b4b1d2f | 9514f0b0 |
+| --- | --- | --- | --- |
+| `drain-one` | main number, ms | 29.9, 20.7 | 33.4, 24.2 |
+| | drain, s | 3.9, 3.7 | 3.9, 3.8 |
+| | a node's memory, MB | 295, 293 | 305, 310 |
+| `busy-rooms` | main number, ms | 111.0, 96.3 | 111.1, 67.5 |
+| | drain, s | 3.8, 3.8 | 3.8, 3.8 |
+| | a node's memory, MB | 308, 305 | 320, 314 |
+| `heavy-state` | main number, ms | 39.8, 60.0 | 22.6, 50.1 |
+| | drain, s | 2.5, 2.9 | 2.8, 3.0 |
+| | a node's memory, MB | 911, 996 | 839, 881 |
+
+That quarter didn't show again. `drain-one` is 3.5 ms higher in both pairs, which is less than two runs of one commit differ.
+
 ## Availability
 
-- If at most half of the nodes start again after a stop of all, turns wait 10 s for the other clocks.
+- If at most half of the nodes start again after a stop of all, or fewer than three clocks agree, turns wait 10 s for the other clocks.
 - A node that fell silent during an outage of etcd is given up 1.5 to 7.5 s after its end, and no longer at once.
 - A stop of all lasts as long as its slowest node, and can end with 1.
 - A drain in an outage of the store can wait for it, if results wait for room on a disk.
@@ -50,7 +66,10 @@ The main number is over a quarter higher in `busy-rooms` and `heavy-state`, in a
 - After a pause of all machines, timers are late until an operator sets the clock.
 - After a loss of power while a member stays off, turns wait until it is given up, and a recovery up to 3 s more.
 - A killed process is declared dead 100 to 200 ms later.
-- An outage just after slow answers of etcd holds a move's actors for twice such an answer.
+- With a slow etcd a move begins two answers later, and an outage can hold its actors for over 2 s.
+- While most nodes lack the store, none trims its log. An upload takes three or four reads of one byte.
+- A log takes about 2 MiB of small turns for each sync, and not 8.
+- What an ended actor has parked stays until an operator acts, and counts against later actors there.
 - After a salvage, a letter that may have run holds up its sender's later ones.
 - A player's call with a key mostly takes two more commits. An actor can retain 192 MiB, and not 64. Disks are sized for six logs, and not three.
 
@@ -63,3 +82,4 @@ and with fragments of large messages. A letter between nodes has 9 bytes more, a
 
 Four testers, all models, tried the fixes for under half an hour each. They found 36 bugs, of which the fixes had caused 26. Most of those came from a new refusal or wait that ordinary use also met.
 Five more tried the fixes of format 13. They found 20 bugs, of which the fixes had caused 10 and made one likelier. The other nine were gaps in them.
+Three more tried the fixes up to 82e7378f. They found 13 bugs, of which the fixes had caused nine. Three fixes were taken back for that.

@@ -177,6 +177,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A node without the directory never found an actor that had left a drained node](lookups-in-a-cut.md)
 - [A node without the directory never proved its store](a-node-without-the-directory-stayed-unproven.md)
 - [A node without the store and etcd kept its stopped actors](a-stranded-node-kept-its-actors.md)
+- [A node's first backtrace took 40 MB for good](a-backtrace-took-40-mb.md)
 - [A node's view stood still if etcd answered reads and refused its watches](a-refused-watch-froze-the-view.md)
 - [A page that was reloaded in mid-play left no channel](a-reloaded-page-left-no-channel.md)
 - [A panic's words reached a player with the fifth ask](a-panics-words-came-with-the-fifth-ask.md)
@@ -198,6 +199,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A proxy hid a plain client's download](a-proxy-hid-a-plain-clients-download.md)
 - [A real-time actor was rewound for ever by an effect's result](a-slow-result-rewound-for-ever.md)
 - [A rebuilt or restored directory could be an old one](an-old-directory-passed-for-the-newest.md)
+- [A recovery falls to a node that is cut off](a-recovery-fell-to-a-node-that-was-cut-off.md)
 - [A recovery gave actors to a node that had just lost the object store](recovery-to-a-node-without-the-store.md)
 - [A recovery held a whole log in memory, and ended every node in turn](a-recovery-held-a-whole-log.md)
 - [A recovery ignored the one sound replica](last-replica-is-ignored.md)
