@@ -12,4 +12,4 @@
 
 **The test** is that one, unchanged. It fails only now and then without the fix, and only on a machine with those symbols.
 
-**The cost.** Seven more crates, and each new place of a panic reads the program's symbols anew.
+**The cost.** Seven more crates, and each new place of a panic reads the program's symbols anew. A stripped program now logs an empty backtrace, and still resolves all frames.

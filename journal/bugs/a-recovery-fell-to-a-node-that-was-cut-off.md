@@ -8,3 +8,4 @@
 The sound nodes can't tell from the directory that it is cut off, and after a stop of all nodes that rule spreads the work.
 
 **The test.** The story is now `known_issue_a_zone_that_is_cut_off_and_keeps_the_directory_is_recovered_in_two_seconds`, with the same seeds and the same fault. One seed in ten may miss the two seconds, and must then keep five. That is milder than it was.
+A second reader, a model, did not accept it: that seed may be late for any cause, its checks of who is given up come 3 s later, and the test passes whether or not the bug shows. The bug must be fixed, and the strict story restored.
