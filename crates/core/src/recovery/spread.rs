@@ -55,6 +55,16 @@ pub(super) fn coordinator(
         .map(Member::id)
 }
 
+/// The node that coordinates as well while the next run of `dead` has no log. That run may be cut off, with all
+/// that died, and would say so only after seconds.
+///
+/// It is one that has kept the dead node's log and has outlived it. After a stop of all nodes there is none, so
+/// the first nodes to be ready don't take on the recoveries of all.
+pub(super) fn surviving_keeper(view: &View, dead: &Member) -> Option<NodeId> {
+    next_run(view, dead.identity()).filter(|run| are_many_dead(view) && !run.is_working())?;
+    dead.keepers().find(|it| view.member(*it).is_some_and(Member::is_working))
+}
+
 /// The nodes that should get a dead node's shards.
 #[derive(Debug)]
 pub(super) struct Targets {

@@ -87,31 +87,20 @@ fn those_of_a_zone_whose_processes_stall_wait_for_one_more_timeout() {
     });
 }
 
-/// With some draws a dead node's recovery falls to its next run, which is cut off too. So the waits may be over
-/// two seconds with one seed in ten, and must then keep the five that are promised. All else is demanded of each seed.
 #[test]
-fn known_issue_a_zone_that_is_cut_off_and_keeps_the_directory_is_recovered_in_two_seconds() {
-    let tell = |seed, limit| {
-        let mut plan = super::stage::plan(seed);
-        plan.config.rebalance = true;
-        three_zones(&mut plan);
-        super::stage::perform(&mut World::new(plan, crate::Trace::Story), |world| {
-            world.wait_until("the cluster doesn't come to rest", World::unrest)?;
-            lose_a_zone(world, limit, cut_from_other_zones)
+fn a_zone_that_is_cut_off_and_keeps_the_directory_gives_up_no_node_of_the_others() {
+    tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, cut_from_other_zones));
+}
+
+/// Each dead node has a next run from the moment of its death, and none of those reaches a replica.
+#[test]
+fn nor_do_its_actors_wait_for_its_nodes_if_those_restart_at_once() {
+    tell_balanced(three_zones, |world| {
+        lose_a_zone(world, 2 * SECOND, |world, host| {
+            cut_from_other_zones(world, host)?;
+            world.stop(host, Death::Killed).map(|()| world.start(host))
         })
-    };
-    let (seeds, mut late) = (super::stage::seeds(), Vec::new());
-    for seed in seeds.clone() {
-        if let Err(violation) = tell(seed, 2 * SECOND) {
-            assert!(violation.detail.starts_with("waits of"), "seed {seed}: {violation:?}");
-            tell(seed, 5 * SECOND).unwrap_or_else(|it| panic!("seed {seed}: {it:?}"));
-            late.push(seed);
-        }
-    }
-    assert!(late.len() <= seeds.count().div_ceil(10), "players wait with the seeds {late:?}");
-    if late.is_empty() {
-        println!("KNOWN ISSUE did not show: no recovery fell to a node that is cut off");
-    }
+    });
 }
 
 fn cut_two_zones(world: &mut World) {
