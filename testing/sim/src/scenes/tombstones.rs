@@ -66,3 +66,23 @@ fn it_sleeps_on_for_as_long_as_the_directory_is_away() {
         world.require_it_to_be_forgotten()
     });
 }
+
+/// The directory goes between its alarm and its visit, so that others keep their closed streams by then.
+#[test]
+fn one_that_has_woken_to_be_forgotten_does_not_begin_its_wait_anew() {
+    tell_with(no_room_for_tombstones, |world| {
+        world.write_in_vain()?;
+        let before = world.tombstones()?;
+        world.objects.unreadable = world.packs().into_iter().collect();
+        world.run_for(TIMEOUT)?;
+        ensure!(world.tombstones()? == before, Contract, "it was fetched too soon");
+        let until = world.now() + 12 * SECOND;
+        world.running().into_iter().for_each(|host| world.cut_directory(host, until));
+        world.run_for(6 * SECOND)?;
+        world.objects.unreadable.clear();
+        world.run_for(TIMEOUT - 6 * SECOND)?;
+        let after = world.tombstones()?;
+        ensure!(after[0] == 0, Progress, "it stays, and {before:?} became {after:?}");
+        Ok(())
+    });
+}
