@@ -261,7 +261,8 @@ pub struct ClusterStatus {
     /// How many replicas of each log are wanted.
     pub replicas: usize,
     /// Whether every actor and door has a live owner, every log its replicas, and every node its
-    /// share of the actors, the doors and the clients.
+    /// share of the actors, the doors and the clients. It never is for a node that doesn't know the time
+    /// yet, and so runs no turn.
     pub settled: bool,
     /// Whether it would be settled, but that some node is still inviting clients.
     #[serde(default)]

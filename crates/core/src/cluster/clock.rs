@@ -152,9 +152,13 @@ impl Clock {
         self.own.instant + time.since(self.time())
     }
 
+    pub(crate) fn is_known(&self) -> bool {
+        self.time.is_some()
+    }
+
     /// Whether turns may start. A jump may be a pause of the machine, which the time still lacks.
     pub(crate) fn is_set(&self) -> bool {
-        self.time.is_some() && !self.awaits_pongs()
+        self.is_known() && !self.awaits_pongs()
     }
 
     /// Whether most of its neighbours have told the time since its start or its last jump.

@@ -5,6 +5,7 @@ use std::net::SocketAddrV4;
 use decant_core::api::door::DoorId;
 use decant_core::api::operator::Command;
 
+use super::inputs::is_timer;
 use super::stage::{KEEPER, SAVED, perform, plan, seeds, tell, tell_balanced, tell_with};
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
@@ -71,6 +72,29 @@ fn so_does_one_that_stops_in_the_middle_of_a_move() {
             },
         );
     }
+}
+
+/// Three nodes of seven have all actors back long before they stop waiting for the other clocks. Nobody wakes the actor.
+#[test]
+fn a_cluster_is_settled_only_once_its_overdue_timers_can_fire() {
+    tell_with(
+        |plan| plan.nodes = 7,
+        |world| {
+            let seat = world.sit(SAVED)?;
+            world.ask(seat, Deed::Timer { ms: 5000, repeats: false })?;
+            world.stand_up(seat)?;
+            (0..7).for_each(|host| world.order(host, STOP));
+            world.until("the stop", |world| world.running().is_empty())?;
+            (3..7).try_for_each(|host| world.retire(host))?;
+            world.run_for(5 * SECOND)?;
+            (0..3).for_each(|host| world.start(host));
+            ensure!(!world.has_run(is_timer), Timers, "it has fired before the stop");
+            world.wait_until("the cluster doesn't come back", World::unrest)?;
+            world.run_for(SECOND / 2)?;
+            ensure!(world.has_run(is_timer), Timers, "it waits in a cluster that is settled");
+            Ok(())
+        },
+    );
 }
 
 const MANY: usize = 16;
