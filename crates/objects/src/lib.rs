@@ -15,6 +15,7 @@ mod key;
 mod lanes;
 mod listing;
 mod marker;
+mod names;
 mod patience;
 mod requests;
 mod sign;

@@ -2,7 +2,7 @@
 //!
 //! The library takes any XML for a page, and a page without a token for the last. So each is checked before the library reads it.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Arc};
 
 use async_trait::async_trait;
 use object_store::{
@@ -17,7 +17,7 @@ use object_store::{
 use serde::Deserialize;
 
 use super::Entry;
-use crate::{Error, patience::Patience};
+use crate::{Error, names::Names, patience::Patience};
 
 /// The objects under `root` whose keys start with `prefix`.
 pub(crate) async fn list(
@@ -44,13 +44,14 @@ pub(crate) async fn list(
     }
 }
 
-/// Gives the library its usual client, with the check of pages.
+/// Gives the library its usual client, with the check of pages and with [`Names`].
 #[derive(Debug)]
 pub(crate) struct Connector;
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(options)?)))
+        let options = options.clone().with_dns_resolver(Arc::new(Names::default()));
+        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(&options)?)))
     }
 }
 

@@ -1,0 +1,112 @@
+//! Looks up the addresses of a bucket's servers.
+//!
+//! The library has 5 s to connect, and a lookup needs more than that if a name server is silent. A longer limit would keep
+//! requests waiting on a dead address. So a late lookup runs on, and the last one's addresses stand in for it.
+
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    net::{IpAddr, ToSocketAddrs},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use object_store::client::{DnsError, DnsFuture, DnsResolver};
+use tokio::{task::spawn_blocking, time::timeout};
+
+use crate::lanes::PATIENCE;
+
+/// This leaves a request most of its time.
+const LOOKUP_IS_LATE: Duration = PATIENCE.checked_div(3).unwrap();
+
+type Found = Result<Vec<IpAddr>, DnsError>;
+
+/// What the last lookup of each name has found.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Names(Arc<Mutex<HashMap<String, Vec<IpAddr>>>>);
+
+impl DnsResolver for Names {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let (names, host) = (self.clone(), host.to_owned());
+        Box::pin(async move {
+            let mut addresses = names.find(&host, look_up(host.clone())).await?;
+            // In a random order, so that connections spread over the servers.
+            let order = RandomState::new();
+            addresses.sort_by_key(|address| order.hash_one(address));
+            Ok(addresses)
+        })
+    }
+}
+
+impl Names {
+    async fn find(
+        &self,
+        host: &str,
+        lookup: impl Future<Output = Found> + Send + 'static,
+    ) -> Found {
+        // In a task of its own, since the caller may give up first.
+        let mut task = tokio::spawn(self.clone().note(host.to_owned(), lookup));
+        if let Ok(ended) = timeout(LOOKUP_IS_LATE, &mut task).await {
+            return ended?;
+        }
+        let last = self.last().get(host).cloned();
+        match last {
+            Some(addresses) => Ok(addresses),
+            None => task.await?,
+        }
+    }
+
+    async fn note(self, host: String, lookup: impl Future<Output = Found>) -> Found {
+        let found = lookup.await;
+        match &found {
+            Ok(addresses) => self.last().insert(host, addresses.clone()),
+            Err(_) => self.last().remove(&host),
+        };
+        found
+    }
+
+    fn last(&self) -> MutexGuard<'_, HashMap<String, Vec<IpAddr>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+async fn look_up(host: String) -> Found {
+    let found = spawn_blocking(move || (host, 0).to_socket_addrs()).await??;
+    Ok(found.map(|address| address.ip()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last byte of the address that a connection gets in its 5 s, if the lookup gives `byte` after `ms`.
+    async fn connect(names: &Names, ms: u64, byte: Option<u8>) -> Option<u8> {
+        let lookup = async move {
+            tokio::time::sleep(Duration::from_millis(ms)).await;
+            Ok(vec![IpAddr::from([10, 0, 0, byte.ok_or("no such name")?])])
+        };
+        let found = timeout(Duration::from_secs(5), names.find("bucket", lookup)).await;
+        tokio::time::sleep(Duration::from_millis(ms)).await;
+        match found.ok()?.ok()?[..] {
+            [IpAddr::V4(address)] => Some(address.octets()[3]),
+            _ => unreachable!("each lookup gives one address"),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lookup_that_is_too_late_for_its_connection_serves_the_next() {
+        let names = Names::default();
+        assert_eq!(connect(&names, 5010, Some(1)).await, None);
+        assert_eq!(connect(&names, 5010, Some(2)).await, Some(1));
+        assert_eq!(connect(&names, 5010, Some(2)).await, Some(2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_address_stands_in_for_a_prompt_lookup_or_outlives_a_failed_one() {
+        let names = Names::default();
+        assert_eq!(connect(&names, 2000, Some(1)).await, Some(1));
+        assert_eq!(connect(&names, 10, Some(2)).await, Some(2));
+        assert_eq!(connect(&names, 10, None).await, None);
+        assert_eq!(connect(&names, 5010, Some(3)).await, None);
+    }
+}
