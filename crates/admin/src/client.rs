@@ -311,7 +311,7 @@ impl Client {
 
     /// Gives this very node any command.
     pub async fn command(&self, command: Command) -> Answer<Reply> {
-        self.send_command(CommandRequest { node: None, command }).await
+        self.send_command(CommandRequest { node: None, command, pass_on: false }).await
     }
 
     pub(crate) async fn send_command(&self, request: CommandRequest) -> Answer<Reply> {

@@ -181,13 +181,16 @@ pub(crate) struct ReportsRequest {
 /// For each of them that it knows, the report or why there is none.
 pub(crate) type Reports = Vec<(NodeId, Result<OwnReport, String>)>;
 
-/// A command that is never passed on, which is why requests can't go round in circles.
+/// A command that is passed on at most once, which is why requests can't go round in circles.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct CommandRequest {
     /// The node that it is meant for, in case another node has since taken over that address.
     pub(crate) node: Option<String>,
     pub(crate) command: Command,
+    /// Whether the sender can't reach that node, and the receiver is to send it there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) pass_on: bool,
 }
 
 #[derive(Serialize, Deserialize)]

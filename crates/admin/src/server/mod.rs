@@ -4,6 +4,7 @@ mod actors;
 mod bans;
 mod connections;
 mod dashboard;
+mod detours;
 mod discretion;
 mod fleet;
 mod forwarder;

@@ -10,7 +10,7 @@ use std::{
 
 use decant_core::api::directory::{Entry, LAST_LIFT, LAST_SALVAGE, Outcome, Txn};
 use decant_core::api::operator::{
-    ClusterStatus, Command, Location, NodeStatus, Refusal, Reply, Standing,
+    ClusterStatus, Command, Location, MemberStatus, NodeStatus, Refusal, Reply, Standing,
 };
 use decant_core::api::{
     backup::Manifest,
@@ -26,7 +26,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{NodeHandle, extra_time, readiness::Readiness, tail::Followed};
+use super::{NodeHandle, detours::Detours, extra_time, readiness::Readiness, tail::Followed};
 use crate::{
     Checkup, Client, ClientError, Metrics, Top, TopActor,
     messages::{CloseBackupRequest, CommandRequest, MoveRequest, OwnReport},
@@ -45,6 +45,7 @@ pub(super) struct Node {
     pub(super) metrics: Metrics,
     pub(super) peers: Client,
     pub(super) followed: Followed,
+    detours: Detours,
     name: OnceCell<String>,
     started: Instant,
     /// When a health check last asked `/readyz`, counted from `started`.
@@ -59,6 +60,7 @@ impl Node {
             metrics,
             peers: peers.with_timeout(COMMAND_TIME * 2),
             followed: Followed::default(),
+            detours: Detours::default(),
             name: OnceCell::new(),
             started: Instant::now(),
             probed_ms: AtomicU64::new(0),
@@ -223,15 +225,24 @@ impl Node {
 
     /// Runs a command on the node with this name.
     pub(super) async fn ask_node(&self, name: &str, command: Command) -> Answer<Reply> {
-        if self.name().await? == name {
+        let me = self.name().await?;
+        if me == name {
             return self.ask(command).await;
         }
-        let members = self.cluster().await?.members.into_iter();
-        let runs = members.filter(|member| member.identity.name == name);
-        let member = runs.min_by_key(|member| member.standing == Standing::Dead);
-        let member = member.ok_or_else(|| ClientError::UnknownNode(name.into()))?;
-        let request = CommandRequest { node: Some(name.into()), command };
-        self.peers.at(&member.identity.admin_address).send_command(request).await
+        let members = self.cluster().await?.members;
+        let member = named(&members, name)?;
+        let others = members.iter().filter(|it| ![me, name].contains(&&*it.identity.name));
+        let via = self.detours.third_on_the_way(&self.peers, member, others.collect()).await;
+        let request = CommandRequest { node: Some(name.into()), command, pass_on: via.is_some() };
+        let address = via.as_ref().unwrap_or(&member.identity.admin_address);
+        self.peers.at(address).send_command(request).await
+    }
+
+    /// The same for a node that can't reach that one. It takes no further detour.
+    pub(super) async fn pass_on(&self, name: &str, command: Command) -> Answer<Reply> {
+        let members = self.cluster().await?.members;
+        let request = CommandRequest { node: Some(name.into()), command, pass_on: false };
+        self.peers.at(&named(&members, name)?.identity.admin_address).send_command(request).await
     }
 
     pub(super) async fn move_actor(
@@ -285,6 +296,13 @@ pub(super) fn as_status(reply: Reply) -> Answer<NodeStatus> {
         Reply::Status(status) => Ok(*status),
         other => Err(unexpected(&other)),
     }
+}
+
+/// The run that lives, if one does.
+fn named<'a>(members: &'a [MemberStatus], name: &str) -> Answer<&'a MemberStatus> {
+    let runs = members.iter().filter(|member| member.identity.name == name);
+    let member = runs.min_by_key(|member| member.standing == Standing::Dead);
+    member.ok_or_else(|| ClientError::UnknownNode(name.into()))
 }
 
 fn only(mut locations: Vec<Location>) -> Answer<Location> {

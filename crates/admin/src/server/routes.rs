@@ -263,6 +263,9 @@ async fn command(
         let command = format!("{:.200}", format!("{:?}", body.command));
         tracing::info!(command, "an operator gave a command");
     }
+    if let Some(meant) = body.node.as_ref().filter(|_| body.pass_on) {
+        return node.pass_on(meant, under(order, body.command)).await.map(Json);
+    }
     if let Command::Salvage { .. } = body.command.bare() {
         node.note_salvage().await?;
     }

@@ -14,7 +14,7 @@ use decant_directory::{Backend, Directory, Options, embedded};
 use decant_wire::Address;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpListener, TcpStream},
 };
 
 use crate::scripted::Scripted;
@@ -54,6 +54,34 @@ async fn any_node_passes_an_order_to_the_node_concerned() {
     let room: Address = "room/7".parse().unwrap();
     fleet.world().owners.insert(room.clone(), 1);
     assert_eq!(fleet.client.move_actor(&room, "node-3", 0).await.unwrap().node, "node-3");
+}
+
+/// The first node's requests for the last go to a port that never answers.
+async fn cut(fleet: &Scripted) -> TcpListener {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let last = fleet.addresses.len() - 1;
+    fleet.world().cut = Some((0, last, silent.local_addr().unwrap().to_string()));
+    silent
+}
+
+#[tokio::test]
+async fn lists_and_orders_go_through_a_third_node_between_two_that_have_lost_each_other() {
+    let fleet = Scripted::start(5, false).await;
+    let _silent = cut(&fleet).await;
+    let page = fleet.client.list_actors(Default::default()).await.unwrap();
+    assert_eq!((page.actors.len(), page.missing), (1, Vec::new()));
+    fleet.client.drain("node-5", None).await.unwrap();
+    assert!(fleet.world().nodes[4].drain.is_some());
+    assert_eq!(fleet.world().drains_ordered, 1);
+}
+
+#[tokio::test]
+async fn a_list_names_a_node_that_no_way_reaches() {
+    let fleet = Scripted::start(3, false).await;
+    // Nothing can listen at port 0.
+    fleet.world().cluster.members[2].identity.admin_address = "127.0.0.1:0".into();
+    let page = fleet.client.list_actors(Default::default()).await.unwrap();
+    assert_eq!((page.actors.len(), page.missing), (0, vec!["node-3".into()]));
 }
 
 #[tokio::test]

@@ -6,7 +6,9 @@ use std::{
 };
 
 use decant_admin::{AdminToken, Client, Metrics, NodeHandle, Options, Server, Tls};
-use decant_core::api::actors::{ActorContents, ActorDetails, ActorName, ActorSummary, Condition};
+use decant_core::api::actors::{
+    ActorContents, ActorDetails, ActorName, ActorPage, ActorSummary, Condition,
+};
 use decant_core::ids::ActorId;
 use decant_core::{
     api::operator::{
@@ -37,6 +39,9 @@ pub(crate) struct World {
     pub(crate) owners: HashMap<Address, usize>,
     pub(crate) stuck: HashMap<usize, String>,
     pub(crate) directory: Option<Directory>,
+    /// The first of these two nodes gets this address for the second.
+    pub(crate) cut: Option<(usize, usize, String)>,
+    pub(crate) drains_ordered: usize,
 }
 
 fn halted(actor: Address, node: &str) -> ActorDetails {
@@ -61,7 +66,24 @@ impl World {
         match command {
             Command::Ordered(_, command) => self.obey(me, *command),
             Command::Status => Ok(Reply::Status(Box::new(self.nodes[me].clone()))),
-            Command::Cluster => Ok(Reply::Cluster(self.cluster.clone())),
+            Command::Cluster => {
+                let mut cluster = self.cluster.clone();
+                if let Some((_, to, address)) = self.cut.clone().filter(|it| it.0 == me) {
+                    cluster.members[to].identity.admin_address = address;
+                }
+                Ok(Reply::Cluster(cluster))
+            }
+            // One shard, which the last node has.
+            Command::ListActors(_) => {
+                let owner = self.nodes.last().unwrap().name.clone();
+                Ok(Reply::Actors(match owner == self.nodes[me].name {
+                    true => {
+                        let actors = vec![halted("room/7".parse().unwrap(), &owner).summary];
+                        ActorPage { actors, ..ActorPage::default() }
+                    }
+                    false => ActorPage { missing: vec![owner], ..ActorPage::default() },
+                }))
+            }
             Command::Where(actors) => {
                 Ok(Reply::Locations(actors.into_iter().map(|it| locate(it, "node-1")).collect()))
             }
@@ -79,7 +101,10 @@ impl World {
             Command::Drain if !self.cluster.directory_reachable => {
                 Err(Refusal::DirectoryUnreachable)
             }
-            Command::Drain => Ok(self.set_drained(me, Some(0.0))),
+            Command::Drain => {
+                self.drains_ordered += 1;
+                Ok(self.set_drained(me, Some(0.0)))
+            }
             Command::Uncordon => Ok(self.set_drained(me, None)),
             _ => Err(Refusal::HoldPointsOff),
         }
