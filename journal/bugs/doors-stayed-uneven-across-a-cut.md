@@ -14,5 +14,4 @@
 
 **The cost.** That door's sockets move through a third node. A first try may be undone while the detour is found.
 
-**What is left.** Shards take no detour. If the same two nodes have too large and too small a share of the actors, the one goes on offering a shard in vain, and the cluster still doesn't settle until the cut heals.
-`fronts/cases.py uneven_doors shards=1` showed that in two runs of two. No fix was tried.
+Shards [had the same trouble](shards-stayed-uneven-across-a-cut.md).

@@ -8,6 +8,7 @@
 //!
 //! The collector of garbage needs every node's answer, and an upload most witnesses', so they take detours too. Logs and handoffs choose
 //! another node. A log takes one only if it would else have a replica too few, or hold a drain up.
+//! A handoff takes one only to even out shares, since its target is then the one node that lacks its share.
 
 use std::time::Duration;
 
@@ -123,6 +124,8 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
         Freight::Committed(writer, batch) => return Some(Traffic::Committed(writer, batch)),
         Freight::ToReplica(message) => return Some(Traffic::ToReplica(message)),
         Freight::ToWriter(id, message, room) => return Some(Traffic::ToWriter(id, message, room)),
+        Freight::ToSource(id, message) => return Some(Traffic::ToSource(id, message)),
+        Freight::ToTarget(id, message) => return Some(Traffic::ToTarget(id, message)),
         Freight::Knock { has_detour } => {
             cx.send(via, Freight::Answer.to(from));
             if has_detour {

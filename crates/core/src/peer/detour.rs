@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::door::DoorMessage;
+use super::handoff::{ToSource, ToTarget};
 use super::log::{ToLeader, ToReplica};
 use super::store::{GarbageMessage, ProofMessage};
 use super::{Announcement, Traffic};
 use crate::api::disk::Room;
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
-use crate::ids::{Index, NodeId, SegmentId};
+use crate::ids::{Index, MoveId, NodeId, SegmentId};
 use crate::mail::{Dispatch, Envelope};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -47,6 +48,9 @@ pub(crate) enum Freight {
     ToWriter(SegmentId, ToLeader, Room),
     /// Only the questions for which an upload has had to wait, and answers. No mail waits for a witness that isn't needed.
     Proof(ProofMessage),
+    /// These two go this way only in a move that evens out shares.
+    ToSource(MoveId, ToSource),
+    ToTarget(MoveId, ToTarget),
 }
 
 impl Traffic {
@@ -77,6 +81,8 @@ impl Traffic {
             Self::Committed(writer, batch) => Freight::Committed(writer, batch),
             Self::ToReplica(message) => Freight::ToReplica(message),
             Self::ToWriter(segment, message, room) => Freight::ToWriter(segment, message, room),
+            Self::ToSource(id, message) => Freight::ToSource(id, message),
+            Self::ToTarget(id, message) => Freight::ToTarget(id, message),
             other => unreachable!("{other:?} takes no detour"),
         };
         freight.to(to)

@@ -297,6 +297,24 @@ fn doors_even_out_though_the_giver_and_the_taker_have_lost_each_other() {
     });
 }
 
+/// Nobody plays, so no mail has found a detour.
+#[test]
+fn shares_even_out_though_the_giver_and_the_taker_have_lost_each_other() {
+    tell_with(
+        |plan| plan.config.rebalance = true,
+        |world| {
+            world.order_drain(0, Command::Drain);
+            world.until_safe(0, 60 * SECOND)?;
+            world.part(0, 1);
+            world.order(0, Command::Uncordon);
+            world.run_for(40 * SECOND)?;
+            let unrest = world.unrest()?;
+            ensure!(unrest.is_none(), Progress, "it doesn't settle: {unrest:?}");
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn the_rest_of_a_door_hands_over_once_its_target_is_full() {
     tell_with(with_doors, |world| {
