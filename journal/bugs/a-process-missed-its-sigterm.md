@@ -11,5 +11,4 @@ The alarm that ends a stuck abort has such a handler too. A forwarder waits only
 
 **The tests.** `process_1_ends_at_a_stop_that_came_while_it_restarted`, `a_forwarder_that_fails_ends_though_nobody_reads_its_log`, and the scripts `testing/cases/cells/first_process.py` and `testing/cases/fronts/cases.py unread_log`.
 
-**What is left.** A signal is still lost in whatever the game's `main` does before it starts the node for the first time. `cells/first_process.py loads_ms=2000` shows that.
-Only a handler that is set before `main` could catch it. But later handlers call the earlier ones, so every program that links the node and has a handler of its own would then end at once as process 1, the command `decant` among them.
+A signal in what the game's `main` does before it starts the node [was mended later](a-sigterm-before-main-was-lost.md).

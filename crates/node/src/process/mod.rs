@@ -1,7 +1,7 @@
 //! The process itself: its limits, and starting it anew.
 
 #[cfg(linux)]
-pub(crate) mod first;
+mod first;
 mod memo;
 
 use std::{
