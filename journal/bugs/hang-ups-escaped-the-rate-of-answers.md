@@ -10,6 +10,6 @@
 
 **The test.** `an_account_that_hangs_up_behind_each_ask_is_held_to_its_rate_of_answers`, a story. The simulator has no desks, so no test has the calls' half.
 
-**What is left.** An answer that a later turn gives isn't counted there.
+Answers that later turns give [were counted later](late-answers-escaped-the-rate.md).
 
 **The cost.** One more bucket to look up for each player in a visit.

@@ -105,12 +105,13 @@ pub(crate) enum Deed {
     Later(Occasion, Box<Deed>),
     /// Panics, and has its sender do the deed when it comes back.
     Bounce(Box<Deed>),
-    /// Leaves the answer to a client's ask to a timer. Only stories do this.
+    /// Leaves the answer to a client's ask to a timer, which adds so many bytes. Only stories do this.
     AnswerAfter {
         ms: u16,
+        bytes: usize,
     },
     /// What that timer does.
-    Answer(AskId),
+    Answer(AskId, usize),
     /// Sets timers of over 1 GiB in all. Only stories do this.
     Hoard,
     /// Leaves a state that can't be saved. Only stories do this.
@@ -454,13 +455,20 @@ impl Actor<'_> {
                 let repeat = if repeats { Repeat::CatchingUp(after) } else { Repeat::Never };
                 Output::SetTimer { id, after, repeat, message: note(deed) }
             }
-            (&Deed::AnswerAfter { ms }, _) => {
+            (&Deed::AnswerAfter { ms, bytes }, _) => {
                 let ask = AskId(turn.random.u64(..));
                 turn.outputs.push(Output::Defer { ask, patience: Duration::from_secs(60) });
                 let timer = Occasion::Timer { ms, repeats: false };
-                return self.act(&Deed::Later(timer, Deed::Answer(ask).into()), id, session, turn);
+                return self.act(
+                    &Deed::Later(timer, Deed::Answer(ask, bytes).into()),
+                    id,
+                    session,
+                    turn,
+                );
             }
-            (&Deed::Answer(ask), _) => Output::Answer { ask, body: note(&Deed::Nothing).body },
+            (&Deed::Answer(ask, bytes), _) => {
+                Output::Answer { ask, body: note(&Deed::Bulk(vec![0; bytes].into())).body }
+            }
             (Deed::CancelTimer, _) => match self.state.timers.pop() {
                 Some((id, _)) => Output::CancelTimer(TimerId(id)),
                 None => return,

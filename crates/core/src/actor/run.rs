@@ -11,6 +11,7 @@ use super::fan_out::{deliveries_of, payer_of};
 use super::group::Group;
 use super::interim::Outlet;
 use super::introductions::admit_before_the_end;
+use super::late_answers::is_call_of_slowed_desk;
 use super::parking::{waits_behind_answers_of, waits_for_its_turn, waits_for_room_at};
 use super::runtime_state::Sink;
 use super::sessions::Sessions;
@@ -180,6 +181,7 @@ impl Actor {
         let price = price_of(&input, payer);
         if payer.is_some_and(|it| fan_out.is_in_debt(&setup.tuning, it, run.now))
             || price.is_some_and(|(player, _)| run.terms.players.slowed.contains(&player))
+            || is_call_of_slowed_desk(&input, &run.terms.players.slowed)
         {
             mailbox.postpone(input);
             return None;
@@ -288,6 +290,11 @@ impl Actor {
 
     /// Logs a turn, and lets the runtime state act on it.
     pub(super) fn book(&mut self, run: &mut Run, mut turn: TurnRecord) {
+        if let Ok(TurnResult { outputs, .. }) = &mut turn.result {
+            self.runtime.price_late_answers(outputs, |player, answer_bytes| {
+                run.charge(player, Used { answer_bytes, ..Used::default() });
+            });
+        }
         let Report { entries, outputs: out, turns, wrote_letter, .. } = &mut *run.report;
         if let (Err(why), Input::Join { session, holder, attempt, .. }) =
             (&turn.result, &turn.input)

@@ -481,6 +481,11 @@ impl RuntimeState {
         }
     }
 
+    /// Who still waits for the answer to this deferred ask.
+    pub(super) fn asker_of(&self, ask: AskId) -> Option<&Asker> {
+        self.deferred.get(&ask).map(|it| &it.1)
+    }
+
     /// An actor that has asked itself has gone back with its answer.
     pub(super) fn doubt_deferred_asks(&mut self) {
         for (_, asker) in self.deferred.values_mut().map(Box::as_mut) {

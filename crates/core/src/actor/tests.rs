@@ -10,6 +10,8 @@ use super::runtime_state::Sink;
 use super::state::{Culprit, GameRunner};
 use super::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
 use super::{Actor, Setup};
+use crate::api::access::SubjectId;
+use crate::api::calls::desk_of;
 use crate::api::config::Config;
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Frozen, Game, Instance, LoadError, Output, Repeat, Sender, Turn};
@@ -372,6 +374,25 @@ fn letter_of(node: &mut Node, input: Input, outputs: Vec<Output>) -> Option<Inpu
         Outgoing::ToActor(_, Mail::Letter { letter, .. }) => Some(Input::Letter(letter)),
         _ => None,
     })
+}
+
+#[test]
+fn a_desk_pays_for_a_late_answer_and_one_that_nobody_waits_for_is_emptied() {
+    let (desk, to): (_, Address) = (desk_of("eve", false, b""), "text/2".parse().unwrap());
+    let [mut asker, mut bank] =
+        [&desk, &to].map(|it| Node { actor: Actor::new(it.clone()).0, ..Node::new() });
+    let [message, then] = ["pay"; 2].map(|name| Message { name: name.into(), body: Bytes::new() });
+    let ask = letter_of(&mut asker, Input::LastTurn, vec![Output::Ask { to, message, then }]);
+    let deferral = Output::Defer { ask: AskId(7), patience: Duration::ZERO };
+    letter_of(&mut bank, ask.unwrap(), vec![deferral]);
+
+    let answer = |ask, body: &'static str| Output::Answer { ask: AskId(ask), body: body.into() };
+    let (mut outputs, mut charged) = ([answer(7, "open"), answer(8, "forgotten")], Vec::new());
+    bank.actor
+        .runtime
+        .price_late_answers(&mut outputs, |payer, bytes| charged.push((payer, bytes)));
+    assert_eq!(charged, [(SubjectId::of(desk.as_str()), 4)]);
+    assert_eq!(outputs, [answer(7, "open"), answer(8, "")]);
 }
 
 #[test]

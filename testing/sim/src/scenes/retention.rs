@@ -335,6 +335,32 @@ fn an_account_that_hangs_up_behind_each_ask_is_held_to_its_rate_of_answers() {
 }
 
 #[test]
+fn an_account_is_held_to_its_rate_of_answers_though_later_turns_give_them() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.access.player.delivered_bytes_per_second = 256 << 10;
+        plan.config.checkpoint_interval = Duration::from_secs(4);
+    };
+    tell_with(adjust, |world| {
+        world.place(ROOM, 0)?;
+        let mut seats = Vec::new();
+        for host in 1..5 {
+            let player = world.add_plain_player_as("eve".into(), host);
+            seats.push(world.try_to_sit(player, ROOM)?);
+            world.ask(seats[seats.len() - 1], Deed::Nothing)?;
+        }
+        let before = asks_run(world);
+        for seat in seats {
+            world.send_from(seat, Deed::AnswerAfter { ms: 1, bytes: 1_000_000 })?;
+            world.run_for(SECOND / 5)?;
+            world.player_hangs_up(seat.player)?;
+        }
+        let ran = asks_run(world) - before;
+        ensure!(ran == 2, Progress, "it had {ran} answers of 1 MB made in 0.8 s");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_reader_whose_messages_have_it_pushed_more_than_its_actor_retains_is_not_closed() {
     tell_with(little_memory, |world| {
         let seat = world.sit(ROOM)?;

@@ -158,7 +158,7 @@ fn a_timer_goes_back_with_the_state_and_fires_again() {
 fn an_acknowledged_ask_whose_late_answer_is_taken_back_gets_another() {
     tell(|world| {
         let seat = world.sit_at_home(MATCH)?;
-        world.ask(seat, Deed::AnswerAfter { ms: 1000 })?;
+        world.ask(seat, Deed::AnswerAfter { ms: 1000, bytes: 0 })?;
         world.until("the answer", |world| world.answers(seat) == 2)?;
         world.power_off(HOME)?;
         world.until("the second answer", |world| world.answers(seat) == 3)
