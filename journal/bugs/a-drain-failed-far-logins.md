@@ -17,4 +17,4 @@ A balancer tries no other node once it has connected.
 
 **What a tester of the fixes found,** a model, as again-clients-3. The last plain client is cut an eighth before the deadline, and only then begins the second for the last handshakes. With one silent connection a drain of 5 s so takes 5.4 s.
 That is older than this fix, which adds a way into it: a plain client that is welcomed in that second is cut at the deadline too, and the second begins anew. One such client also makes a default drain take 85 s.
-It is open, and no fix was tried. Counting the second from the first refusal would do, but the same wait also lets the goodbyes to the clients that were cut get out. The two would have to be timed apart. It has no test in the project.
+The missed deadline [was mended later](a-stranger-made-a-short-drain-late.md).

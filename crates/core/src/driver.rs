@@ -119,8 +119,8 @@ pub enum Action {
     /// Refuse new connections to the node's own address, so that a load balancer or a client tries
     /// another node.
     RefuseClients,
-    /// The same, and [`Event::EntranceClosed`] follows.
-    CloseEntrance,
+    /// The same, and [`Event::EntranceClosed`] follows, within this time if one is given.
+    CloseEntrance(Option<Duration>),
     /// Accept new clients again.
     OpenEntrance,
     /// Use a door.

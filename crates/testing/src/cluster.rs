@@ -119,7 +119,7 @@ impl Cluster {
                 let mut worker = StoppedClock(self.now);
                 Event::Done(outside_tokio(move || job.run(&mut worker)))
             }
-            Action::CloseEntrance => Event::EntranceClosed,
+            Action::CloseEntrance(_) => Event::EntranceClosed,
             other => return Some(other),
         };
         self.post(id, event);

@@ -229,7 +229,10 @@ impl Drain {
         let is_bare = self.run.as_ref().is_some_and(|run| run.is_bare);
         let (entrance, action) = match (is_bare, self.is_refusing(), self.entrance) {
             (true, _, Entrance::Open | Entrance::Refusing) => {
-                (Entrance::Closing, Action::CloseEntrance)
+                // The directory must yet learn that the drain is over. Once that is late, haste helps nobody.
+                let left = cx.drain_deadline.and_then(|it| it.time_left(cx.now.instant));
+                let within = left.filter(|it| !it.is_zero()).map(|it| it / 2);
+                (Entrance::Closing, Action::CloseEntrance(within))
             }
             (true, ..) | (false, true, Entrance::Refusing) | (false, false, Entrance::Open) => {
                 return;
@@ -503,5 +506,19 @@ mod tests {
         drain.note_entrance_closed();
         drain.review(cx, nothing, true);
         assert!(drain.is_over());
+    }
+
+    #[test]
+    fn the_entrance_closes_before_a_deadline_that_is_near() {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let (mut drain, nothing) = (Drain::default(), Remains::default());
+        drain.begin(cx, nothing, Deadline::firm(Duration::from_millis(400), now.instant));
+        drain.review(cx, nothing, true);
+        let within = std::iter::from_fn(|| cx.poll_action()).find_map(|it| match it {
+            Action::CloseEntrance(within) => within,
+            _ => None,
+        });
+        assert_eq!(within, Some(Duration::from_millis(200)));
     }
 }

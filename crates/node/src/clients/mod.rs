@@ -22,7 +22,11 @@ mod thread;
 mod translator;
 mod wing;
 
-use std::{sync::Arc, thread::JoinHandle, time::Instant};
+use std::{
+    sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
 
 use decant_core::{
     Node,
@@ -56,7 +60,7 @@ pub(crate) enum EdgeCommand {
     /// The first wing passes a connection on.
     Admitted(Box<Admitted>),
     RefuseClients,
-    CloseEntrance,
+    CloseEntrance(Option<Duration>),
     OpenEntrance,
     HoldLargeMessages(bool),
     /// The door's certificate was replaced.

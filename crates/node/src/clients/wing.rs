@@ -158,7 +158,7 @@ impl Wing {
             EdgeCommand::Admitted(admitted) => {
                 translator.take_over(*admitted, |event| harvest.events.push(event));
             }
-            EdgeCommand::CloseEntrance => translator.close_entrance(),
+            EdgeCommand::CloseEntrance(within) => translator.close_entrance(within),
             EdgeCommand::OpenEntrance => {
                 translator
                     .open_entrance()

@@ -191,7 +191,7 @@ impl World {
             Action::Client(_, ClientAction::Send(DoorFrame::Deliver { .. })) => {
                 (self.answers, self.last_answer_ms) = (self.answers + 1, self.now_ms);
             }
-            Action::CloseEntrance => self.post(id, Event::EntranceClosed),
+            Action::CloseEntrance(_) => self.post(id, Event::EntranceClosed),
             Action::Notice(Notice::Pause(_)) => self.moves += 1,
             Action::Restart { .. } | Action::Exit => drop(self.machines.remove(&id)),
             _ => {}

@@ -384,7 +384,7 @@ impl World {
             // Simulated messages arrive whole.
             Action::HoldLargeMessages(_) => {}
             // Simulated clients have no handshake.
-            Action::CloseEntrance => {
+            Action::CloseEntrance(_) => {
                 self.refusing.insert(id);
                 self.post(host, Event::EntranceClosed);
             }
