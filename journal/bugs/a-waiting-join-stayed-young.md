@@ -103,4 +103,24 @@ What the date has shown is kept until a `clock` has shown it too.
 
 **Test.** `a sleep before a join is no part of its age`, in `resuming.script`. The case of the date that was put ahead is unchanged.
 
-**What is left.** A date that is put ahead before a join, and put right in a sleep within that join's round trip, hides the sleep if that lasts as long as the step, or up to two minutes longer. No clock tells this from a sleep before the join.
+## A date that was put ahead still hid a sleep
+
+**Found by** a tester of that fix, a model; again-clients-3. **It is mended in part.**
+
+**How it showed.** A date was put ahead before a join, and put right in a sleep of about that length within the join's round trip. The repeat seemed young, and `on_join` ran twice.
+
+**The cause.** The libraries took the date's gain for a sleep before the join, which the cluster's clock then seemed to confirm. They believed it even past the `clock` of an `again`, since that might have lain unread for ever.
+
+**Fix.** That `clock` answers the join, so it is newer than the join. In all three libraries, an `again` now drops what the date had gained before its join was sent.
+A door says `again` unless its `welcome` or its last `again` is under 30 s old, and both of those clear the date's gain.
+
+**Tests.** Two cases in `resuming.script`: `a date that was put ahead before a join that is asked for again hides no sleep`, and one that guards against counting a true sleep twice.
+
+**What is left.** It still happens if the date is put ahead, and the join is made, within those 30 s. The session is then told exactly what it is told after a true sleep before a join, so no rule about its clocks can serve both.
+`known_issue_a_date_that_was_put_ahead_just_before_a_join_hides_no_sleep` shows it. Only more traffic could mend it, and these were turned down on paper:
+
+- To give up the connection whenever the date has gained. A device that wakes with an expired token could then lose a session that it keeps today.
+- To have the door say `again` to every join costs each a round trip.
+- To let a join ask for `again` would do, but changes that frame in both encodings and three libraries.
+
+**Cost.** None on the wire.

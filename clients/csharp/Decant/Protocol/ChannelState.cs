@@ -37,7 +37,7 @@ namespace Decant.Protocol
         long[] takenBack = { };
         long reported, unreportedBytes;
         /// <summary>When its join was first sent.</summary>
-        double? joinSentAt;
+        public double? JoinSentAt { get; private set; }
 
         public ChannelState(long channel, string actor, bool subscribe)
         {
@@ -94,8 +94,8 @@ namespace Decant.Protocol
         /// <summary>Notes that its join goes out now, and returns that frame's Repeat.</summary>
         public long? DateJoin(double now)
         {
-            if (!isRepeat || joinSentAt == null) joinSentAt = now;
-            return isRepeat ? Math.Max(0, (long)(now - joinSentAt.Value) - JoinWaitedMs) : (long?)null;
+            if (!isRepeat || JoinSentAt == null) JoinSentAt = now;
+            return isRepeat ? Math.Max(0, (long)(now - JoinSentAt.Value) - JoinWaitedMs) : (long?)null;
         }
 
         /// <summary>Numbers a message and keeps it, unless the channel is being left.</summary>

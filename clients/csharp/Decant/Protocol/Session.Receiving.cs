@@ -76,6 +76,13 @@ namespace Decant.Protocol
             Dial(now);
         }
 
+        void JoinAgain(double now, ChannelState state)
+        {
+            // The `clock` before this is newer than the join, so it has shown any earlier sleep.
+            noticedSleep = Math.Min(noticedSleep, now + slept - state.JoinSentAt ?? Never);
+            WriteOpening(state, state.Join());
+        }
+
         /// <summary>Messages after the one numbered <paramref name="most"/> are not taken for acknowledged.</summary>
         void HandleOnChannel(double now, long link, DoorFrame.OfChannel frame, long most)
         {
@@ -85,7 +92,7 @@ namespace Decant.Protocol
             else if (frame is DoorFrame.Skip skip) channels.Change(state, () => state.Skip(skip.Seq));
             else if (frame is DoorFrame.Credit credit) channels.Change(state, () => state.Credit(credit.Upto));
             else if (frame is DoorFrame.Resumed) channels.Change(state, state.EndOverlap);
-            else if (frame is DoorFrame.Again && state.Binding == null) WriteOpening(state, state.Join());
+            else if (frame is DoorFrame.Again && state.Binding == null) JoinAgain(now, state);
             else if (frame is DoorFrame.View view) HandleView(state, view);
             else if (frame is DoorFrame.Stale stale) HandleStale(state, stale);
             else if (frame is DoorFrame.Joining joining) state.JoinWaitedMs += joining.Waited;

@@ -305,7 +305,7 @@ export class Session {
         return;
       case "again":
       case "joining":
-        return this.#handleUnansweredJoin(frame);
+        return this.#handleUnansweredJoin(now, frame);
       case "view":
       case "stale":
         return this.#handleView(frame);
@@ -566,11 +566,20 @@ export class Session {
     return [[this.#overlap.link, { ...frame, received: 0 }]];
   }
 
-  #handleUnansweredJoin(frame: Extract<DoorFrame, { type: "again" | "joining" }>): void {
+  #handleUnansweredJoin(
+    now: number,
+    frame: Extract<DoorFrame, { type: "again" | "joining" }>,
+  ): void {
     const state = this.#channels.get(frame.channel);
     if (!state || state.binding !== undefined) return;
-    if (frame.type === "again") this.#write([state.join(), ...state.watch()]);
-    else state.joinWaitedMs += frame.waited;
+    if (frame.type === "joining") {
+      state.joinWaitedMs += frame.waited;
+      return;
+    }
+    // The `clock` before this is newer than the join, so it has shown any earlier sleep.
+    const sinceMs = now + this.#sleptMs - (state.joinSentAt ?? -Infinity);
+    this.#noticedSleepMs = Math.min(this.#noticedSleepMs, sinceMs);
+    this.#write([state.join(), ...state.watch()]);
   }
 
   #handleView(frame: ViewFrame): void {

@@ -165,9 +165,9 @@ impl ChannelState {
         }
     }
 
-    /// The join for a door that has dropped it, unless it is answered.
-    pub(super) fn join_again(&self) -> Option<ClientFrame> {
-        self.binding.is_none().then(|| self.join())
+    /// The join for a door that has dropped it, unless it is answered, and when it was sent.
+    pub(super) fn join_again(&self) -> Option<(ClientFrame, Option<Instant>)> {
+        self.binding.is_none().then(|| (self.join(), self.join_sent_at))
     }
 
     fn join(&self) -> ClientFrame {

@@ -77,7 +77,12 @@ impl Session {
                 }
             }
             DoorFrame::Again { channel } => {
-                if let Some(join) = self.channels.get(channel).and_then(ChannelState::join_again) {
+                if let Some((join, sent_at)) =
+                    self.channels.get(channel).and_then(ChannelState::join_again)
+                {
+                    // The `clock` before this is newer than the join, so it has shown any earlier sleep.
+                    let since = sent_at.map_or(Duration::MAX, |it| now + self.slept - it);
+                    self.noticed_sleep = self.noticed_sleep.min(since);
                     self.frames.push_back((link, join));
                     self.send_watch(link, channel);
                 }
