@@ -5,7 +5,7 @@ use std::time::Duration;
 use decant_core::api::{
     access::Ban,
     directory::{BAN, Txn},
-    operator::{MemberStatus, Standing},
+    operator::{MemberStatus, Refusal, Standing},
     orders::Order,
 };
 use futures_util::future::join_all;
@@ -46,7 +46,11 @@ impl Node {
         if seconds == Some(0) {
             return Err(ClientError::BadRequest("a ban must last a second or more".into()));
         }
-        let since = self.status().await?.wall_time;
+        let status = self.status().await?;
+        if seconds.is_some() && !status.is_wall_time_checked {
+            return Err(Refusal::NotReady.into());
+        }
+        let since = status.wall_time;
         let until = seconds.map(|seconds| since + Duration::from_secs(seconds));
         self.store_ban(&subject, Some(Ban { since, until, reason, handlers: Vec::new() }), order)
             .await

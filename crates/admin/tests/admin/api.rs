@@ -298,6 +298,21 @@ async fn bans_go_by_the_nodes_corrected_time() {
 }
 
 #[tokio::test]
+async fn a_node_that_has_not_compared_its_clock_gives_no_ban_an_end() {
+    let (fleet, _directory, _folder) = with_a_directory().await;
+    fleet.world().nodes[0].is_wall_time_checked = false;
+    let token = bearer(&fleet.credentials.admin_token);
+    for (body, status) in
+        [(r#"{"subject": "eve", "seconds": 60}"#, "409"), (r#"{"subject": "mallory"}"#, "200")]
+    {
+        let response = raw(&fleet.addresses[0], "POST /v1/bans", &token, body).await;
+        assert_eq!(&response[9..12], status, "{response}");
+    }
+    let banned = fleet.client.bans().await.unwrap().into_iter().map(|it| it.subject);
+    assert_eq!(Vec::from_iter(banned), ["mallory"]);
+}
+
+#[tokio::test]
 async fn a_quarantine_is_listed_and_lifted() {
     let (fleet, directory, _folder) = with_a_directory().await;
     let write = vec![("quarantine/room/7".into(), Some(r#""play""#.into()))];
