@@ -71,6 +71,9 @@ pub enum BackupStep {
 pub struct Cut {
     /// When that was, by its clock.
     pub time: WallTime,
+    /// The same by the cluster's clock.
+    #[serde(default)]
+    pub cluster_time: WallTime,
     /// The live nodes that it knew of, apart from those that were drained.
     pub members: BTreeSet<NodeId>,
     /// The shards that its log had committed.
@@ -154,6 +157,9 @@ pub struct Manifest {
     pub format: u32,
     /// When the first node took its cut. The backup has every turn that was acknowledged before.
     pub time: WallTime,
+    /// What the cluster's clock had reached by the last cut. It is 1970 in the backups of earlier versions.
+    #[serde(default)]
+    pub cluster_time: WallTime,
     /// The newest version of the game that ran. An older one may not read its states.
     pub game_version: u32,
     /// The cluster's key for hashing addresses, which a restored cluster keeps.

@@ -120,6 +120,11 @@ impl Membership {
                 match cx.view.value::<Manifest>(RESTORED) {
                     // Its generation and its alarms would go by one machine's clock.
                     Some(_) if !cx.clock.is_set() => return,
+                    // Otherwise the first actor to wake would make the time leap, and fire new timers early.
+                    Some(it) if cx.clock.time() < it.cluster_time => {
+                        cx.clock.witness(it.cluster_time);
+                        return cx.wake_now();
+                    }
                     Some(it) => {
                         Self::Restoring(Box::new(Restore::new(&it)), Origin::restored(cx, &it))
                     }

@@ -30,6 +30,7 @@ pub(crate) fn write_part(by: &Client, place: &Options, time: u64, text: &'static
     Manifest {
         format: 1,
         time: WallTime(time),
+        cluster_time: WallTime(time),
         game_version: 1,
         address_key: AddressKey(0x777777),
         generation: Generation(1),

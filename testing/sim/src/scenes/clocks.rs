@@ -652,6 +652,30 @@ fn a_restored_actor_wakes_though_the_founders_clock_is_ahead() {
 }
 
 #[test]
+fn the_time_does_not_leap_when_a_sleeper_wakes_that_was_restored_from_a_later_time() {
+    tell(|world| {
+        set_all_clocks(world, 3600);
+        set_the_clusters_clock(world)?;
+        world.put_to_bed(KEEPER)?;
+        set_all_clocks(world, 0);
+        world.run_for(10 * SECOND)?;
+        world.begin_backup(0);
+        world.until("the backup's end", |world| !world.is_backing_up())?;
+        let finished = world.backups.finished.take().expect("the backup has succeeded");
+        let restored = &mut world.restored_from(&finished.manifest);
+        [0; 3].map(|_| restored.add_machine()).into_iter().for_each(|it| restored.start(it));
+        restored.wait_until("the cluster isn't founded", World::unrest)?;
+        restored.run_for(SECOND)?;
+        let (before, began) = (restored.status(0)?.time.expect("it is known"), restored.now());
+        restored.sit_at(0, KEEPER)?;
+        restored.run_for(SECOND)?;
+        let gone_on = restored.status(0)?.time.expect("it is known").0 - before.0;
+        ensure!(gone_on < restored.now() - began + SECOND, Timers, "it leapt by {gone_on} µs");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
     tell(|world| {
         world.place(SAVED, 1)?;
