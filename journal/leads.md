@@ -4,7 +4,6 @@ Testers, all models, saw or read each of these at 32def5af or just after. None h
 
 **Seen.**
 
-- A keyed call once got a final 404, and yet had run. Probably a try that the caller had given up arrived later.
 - With 30 unread answers of 3.6 MB on a node, its drain took 11 to 23 s, and its actors stood still for most of that.
 - One run with large views on overloaded cores had 34 false calls of `on_away`.
 - A stop of all nodes didn't end while one node lacked the store or etcd.
@@ -19,8 +18,6 @@ Testers, all models, saw or read each of these at 32def5af or just after. None h
 
 - A recovery that folds a log waits 10 s or more for each unreadable object.
 - A job's listing needs every owner's admin port, so a firewall may stop it as [a cut does](bugs/a-job-stands-still-across-a-cut.md).
-- A backup has no time of the cluster's. So a cluster that is restored from one whose clock was ahead could leap when a sleeper wakes.
-- A ban that is posted without an order, to a node that hasn't compared its clock yet, is dated by that machine's.
 - A node that started without the store keeps an old note of the store's mark, and is in doubt if etcd goes out before the store is back.
 
 **What the last record of requests didn't check.** It had 616,731 turns in eleven runs, and none was lost, repeated or out of order. Its checker noticed 41 of 43 planted errors, and missed a rewind that wasn't told.

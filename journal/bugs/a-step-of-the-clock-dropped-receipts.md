@@ -12,6 +12,24 @@
 
 **The test.** `no_step_of_the_clock_takes_from_the_day_for_which_a_receipt_is_kept`.
 
-**What is left.** Several steps of under an hour within one day can still shorten that day. And the mark that an actor keeps of a call, in case a salvage takes its desk back, still ages by the clock.
+**What is left.** The mark that an actor keeps of a call, in case a salvage takes its desk back, still ages by the clock.
 
 **The cost.** An answer is kept for 25 to 26 hours, an hour longer than before, and longer still by any time in which the cluster is down. The receipts of an earlier version stay for 26 hours after the upgrade. A desk has two added fields.
+
+## Several small steps
+
+**Found by** a tester of that fix, a model; again-core-2.
+
+**How it showed.** Steps of under an hour each, between two sweeps, took their sum from the day. At first only the manual was corrected.
+
+**The cause.** A step that passes no sweep leaves the next one on time, so the desk couldn't see it.
+
+**The fix.** A turn is also told the [steady time](a-waiting-join-stayed-young.md#clients-are-told-a-clock-without-steps), which takes no steps. Only Decant's own actors can read it. An hour counts only if it has passed by that too.
+
+**What was turned down.** To sweep each minute would wake every desk sixty times as often, and smaller steps would still add up. An effect could read the steady time, but a player who is over its limits can start none.
+
+**The test.** `many_small_steps_of_the_clock_take_nothing_from_that_day_either`. No run on real nodes has waited out a day.
+
+**What is left.** The steady time begins anew after a stop of all nodes. So a step can still hide in an hour that has such a stop too. The spare hour covers one of those in a day.
+
+**The cost.** An hour with a step of over a minute doesn't count at all, so answers are kept that much longer. A desk has one more added field.

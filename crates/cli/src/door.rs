@@ -80,7 +80,8 @@ impl Door {
         let escape = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
         let path = format!("v1/call/{}/{}", escape(actor.as_str()), escape(message));
         let (began, mut why) = (Instant::now(), "no node takes clients".to_owned());
-        let mut may_have_run = false;
+        // A try is astray if no node has ended it, so that a proxy may still deliver it.
+        let (mut may_have_run, mut is_one_astray) = (false, false);
         let (urls, mut tries) = (self.urls(access).await?, FuturesUnordered::new());
         for url in urls.iter().cycle().take_while(|_| began.elapsed() < PATIENCE) {
             let request = http.post(format!("{url}/{path}")).bearer_auth(token.trim());
@@ -99,6 +100,7 @@ impl Door {
                 Ok((StatusCode::OK, answer)) => return Ok(answer.trim_end().into()),
                 Ok((status, text)) if is_passing(status, &text) => {
                     may_have_run = true;
+                    is_one_astray |= !is_a_nodes(&text);
                     reason_in(&text)
                 }
                 // These may come from a door, which knows nothing of an earlier try.
@@ -109,7 +111,7 @@ impl Door {
                 }
                 Ok((status, text)) => {
                     // A failure doesn't use up the key, so a try that is still on its way may yet run.
-                    let mut is_in_doubt = false;
+                    let mut is_in_doubt = is_one_astray && status != StatusCode::GATEWAY_TIMEOUT;
                     while status != StatusCode::GATEWAY_TIMEOUT
                         && let Some((_, other)) = tries.next().await
                     {
@@ -128,6 +130,7 @@ impl Door {
                 Err(error) if error.is_builder() => return Err(Kind::Usage.because(cause(&error))),
                 Err(error) => {
                     may_have_run |= !error.is_connect();
+                    is_one_astray |= !error.is_connect();
                     format!("{url}: {}", cause(&error))
                 }
             };
@@ -156,9 +159,11 @@ impl Door {
 
 /// A load balancer makes up failures of its own, and those are not final.
 fn is_passing(status: StatusCode, response: &str) -> bool {
-    status == StatusCode::SERVICE_UNAVAILABLE
-        || (status.is_server_error()
-            && serde_json::from_str::<decant_wire::Failure>(response).is_err())
+    status == StatusCode::SERVICE_UNAVAILABLE || (status.is_server_error() && !is_a_nodes(response))
+}
+
+fn is_a_nodes(response: &str) -> bool {
+    serde_json::from_str::<decant_wire::Failure>(response).is_ok()
 }
 
 fn kind_of(status: StatusCode) -> Kind {

@@ -144,6 +144,7 @@ pub(super) fn admit_before_the_end(
         let turn = Turn {
             address,
             time: run.time,
+            steady_time: run.terms.steady_time,
             node,
             generation: run.generation,
             backlogged: &[],

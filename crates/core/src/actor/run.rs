@@ -216,6 +216,7 @@ impl Actor {
         let turn = Turn {
             address,
             time,
+            steady_time: run.terms.steady_time,
             node: &setup.node,
             generation: run.generation,
             backlogged: &backlogged,

@@ -196,6 +196,7 @@ impl Node {
         let turn = Turn {
             address,
             time: WallTime(0),
+            steady_time: WallTime(0),
             node: "n1",
             generation: Generation(1),
             backlogged: &[],
@@ -467,6 +468,7 @@ fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
         may_draft: false,
         mail: Vec::new(),
         terms: super::Terms {
+            steady_time: WallTime(0),
             room_in_the_log: usize::MAX,
             was_taken_back: false,
             room_for_letters: super::LetterRoom { usual: 0, least: 0, laggards: Vec::new() },

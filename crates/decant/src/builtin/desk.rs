@@ -3,6 +3,10 @@
 //! A key has two desks, its *twins*: one for the subject's tokens with `backend`, and one for those without. Each
 //! has its own limits, and neither sees the other's answers. So before a desk makes a new call, it notes that and
 //! has its twin [`Look`] for the very same one. If both do so at once, the player's gives way.
+//!
+//! A failure leaves its key free, so a try that its caller has given up could run after that failure was told. But a
+//! door passes a call on only once its join is answered, and only if its caller is still connected then. So the desk
+//! makes no call whose session is older than a failure of its key.
 
 use std::time::SystemTime;
 
@@ -56,6 +60,49 @@ pub(crate) struct Desk {
     /// The beginnings of the last periods that were swept on time. Receipts age only in those, since the clock can step.
     #[data(added)]
     whole_periods: Set<SystemTime>,
+    /// The steady time of `swept_at`.
+    #[data(added)]
+    swept_steadily_at: Option<SystemTime>,
+    #[data(added)]
+    overtaking: Option<Overtaking>,
+}
+
+/// Tells which tries a failure of their key has overtaken.
+#[data]
+#[derive(Default)]
+struct Overtaking {
+    failures: u64,
+    /// The sessions whose calls are yet to come, with the number of failures before each.
+    awaited: Map<SessionId, u64>,
+    /// The last failure of each key, by a hash that bounds their number. A key that shares one only has to try again.
+    last_failures: Map<u16, u64>,
+}
+
+impl Overtaking {
+    fn await_call(&mut self, session: SessionId) {
+        self.awaited.insert(session, self.failures);
+    }
+
+    fn note_failure(&mut self, key: &str) {
+        if !self.awaited.is_empty() {
+            self.failures += 1;
+            self.last_failures.insert(Self::hash(key), self.failures);
+        }
+    }
+
+    /// Awaits the session no longer, and returns whether this key has failed since it began.
+    fn take(&mut self, session: SessionId, key: Option<&str>) -> bool {
+        let before = self.awaited.remove(&session);
+        let last = key.and_then(|key| self.last_failures.get(&Self::hash(key)).copied());
+        if self.awaited.is_empty() && !self.last_failures.is_empty() {
+            self.last_failures.clear();
+        }
+        before.zip(last).is_some_and(|(before, last)| before < last)
+    }
+
+    fn hash(key: &str) -> u16 {
+        once::id_of(&[key.as_bytes()]) as u16
+    }
 }
 
 /// Asks a twin whether a call has run.
@@ -140,25 +187,31 @@ impl Actor for Desk {
     }
 
     fn on_start(&mut self, cx: &mut Context<Self>) {
-        self.swept_at = Some(cx.now());
+        (self.swept_at, self.swept_steadily_at) = (Some(cx.now()), Some(cx.steady_time()));
         cx.tick(DESK_SWEEP, Missed::Skip, Sweep);
     }
 
-    fn on_join(&mut self, _: SessionId, _: &Client, _: &mut Context<Self>) {
+    fn on_join(&mut self, session: SessionId, _: &Client, _: &mut Context<Self>) {
         self.under_way += 1;
+        self.overtaking.get_or_insert_default().await_call(session);
     }
 
-    fn on_leave(&mut self, _: SessionId, _: &Client, _: &Failure, _: &mut Context<Self>) {
+    fn on_leave(&mut self, session: SessionId, _: &Client, _: &Failure, _: &mut Context<Self>) {
         self.under_way = self.under_way.saturating_sub(1);
+        self.overtaking.get_or_insert_default().take(session, None);
     }
 }
 
 impl HandleLater<Call> for Desk {
     fn handle_later(&mut self, call: Call, asker: Asker<Call>, cx: &mut Context<Self>) {
+        let text = call.key.as_ref().map(|key| key.text.clone());
+        let is_overtaken = matches!(cx.sender(), Sender::Session(session, _)
+            if self.overtaking.get_or_insert_default().take(session, text.as_deref()));
         let known =
             call.key.as_ref().and_then(|key| Some((self.receipts.get_mut(&key.text)?, key)));
         match known {
             Some((receipt, key)) if !receipt.is_for(&call, key) => {
+                self.overtaking.get_or_insert_default().note_failure(&key.text);
                 cx.answer(asker, Outcome::KeyIsTaken);
             }
             Some((Receipt { progress: Progress::Ended(outcome), .. }, _)) => {
@@ -168,8 +221,14 @@ impl HandleLater<Call> for Desk {
                 askers.push(asker);
                 askers.drain(..askers.len().saturating_sub(WAITING_REPEATS));
             }
+            None if is_overtaken => {
+                let why = try_again("another try with this key has failed since this one began");
+                cx.answer(asker, Outcome::Failed(why));
+            }
             None => {
                 if let Err(why) = self.forward(call, asker, cx) {
+                    text.iter()
+                        .for_each(|key| self.overtaking.get_or_insert_default().note_failure(key));
                     cx.answer(asker, Outcome::Failed(why));
                 }
             }
@@ -371,6 +430,8 @@ impl Desk {
             self.receipt_bytes += receipt.weight(&key);
             self.by_age.insert((now, key.clone()));
             self.receipts.insert(key, receipt);
+        } else {
+            self.overtaking.get_or_insert_default().note_failure(&key);
         }
         askers
     }
@@ -415,18 +476,21 @@ impl Receipt {
 impl Handle<Sweep> for Desk {
     fn handle(&mut self, _: Sweep, cx: &mut Context<Self>) {
         self.called.clear();
-        self.drop_old_receipts(cx.now());
+        self.drop_old_receipts(cx.now(), cx.steady_time());
         self.end_if_idle(cx);
     }
 }
 
 impl Desk {
-    fn drop_old_receipts(&mut self, now: SystemTime) {
+    fn drop_old_receipts(&mut self, now: SystemTime, steady: SystemTime) {
+        let began = self.swept_steadily_at.replace(steady);
+        let has_passed = began.is_some_and(|it| it + DESK_SWEEP <= steady + DESK_SWEEP_LEEWAY);
         let is_whole = |began: &SystemTime| {
-            now.duration_since(*began).is_ok_and(|it| it.abs_diff(DESK_SWEEP) <= DESK_SWEEP_LEEWAY)
+            let span = now.duration_since(*began);
+            has_passed && span.is_ok_and(|it| it.abs_diff(DESK_SWEEP) <= DESK_SWEEP_LEEWAY)
         };
         self.whole_periods.extend(self.swept_at.replace(now).filter(is_whole));
-        // One more, since a step within a period doesn't show.
+        // One more, for the leeway, and since the steady time begins anew after a stop of all nodes.
         if self.whole_periods.len() as u64 <= RECEIPTS_KEPT.as_secs() / DESK_SWEEP.as_secs() {
             return;
         }
@@ -449,11 +513,11 @@ fn no_step_of_the_clock_takes_from_the_day_for_which_a_receipt_is_kept() {
         let progress = Progress::Running(Vec::new());
         desk.receipts.insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
         desk.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(59));
-        desk.drop_old_receipts(at(60));
+        desk.drop_old_receipts(at(60), at(60));
         let mut sweeps = (60 + step..).filter(|it| *it > 60 && (it % 60 == 0 || *it == 60 + step));
         let dropped_at = sweeps.find(|minute| {
             if step >= 60 || minute % 60 == 0 {
-                desk.drop_old_receipts(at(*minute));
+                desk.drop_old_receipts(at(*minute), at(*minute - step));
             }
             desk.receipts.is_empty()
         });
@@ -463,6 +527,40 @@ fn no_step_of_the_clock_takes_from_the_day_for_which_a_receipt_is_kept() {
             "kept for {kept} minutes with a step of {step}"
         );
     }
+}
+
+/// Each step falls between two sweeps, so all of those are on time by the cluster's clock.
+#[test]
+fn many_small_steps_of_the_clock_take_nothing_from_that_day_either() {
+    use std::time::Duration;
+    let at = |minutes: u64| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minutes);
+    for (steps, minutes) in [(0, 0), (3, 50), (30, 59), (100, 1), (100, 5)] {
+        let mut desk = Desk::default();
+        let progress = Progress::Running(Vec::new());
+        desk.receipts.insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
+        desk.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(0));
+        let kept = (0..200).find_map(|hour| {
+            let passed = 60 * hour - minutes * hour.min(steps);
+            desk.drop_old_receipts(at(60 * hour), at(passed));
+            desk.receipts.is_empty().then_some(passed)
+        });
+        assert!(kept.unwrap() >= 24 * 60, "kept for {kept:?} minutes with {steps} of {minutes}");
+    }
+}
+
+#[test]
+fn a_failure_overtakes_only_the_earlier_tries_of_its_key() {
+    let [early, other, keyless, later] =
+        ["a", "b", "c", "d"].map(|name| SessionId::of_client("ann", false, name));
+    let mut tries = Overtaking::default();
+    [early, other, keyless].into_iter().for_each(|it| tries.await_call(it));
+    tries.note_failure("key");
+    tries.await_call(later);
+    assert!(!tries.take(later, Some("key")));
+    assert!(!tries.take(other, Some("another")) && !tries.take(keyless, None));
+    assert!(tries.take(early, Some("key")));
+    tries.note_failure("key");
+    assert!(tries.last_failures.is_empty(), "failures are kept for nobody");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::{net::TcpStream, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
-use decant_core::api::tuning::calls::RUNNING_KEYS_OF_A_PLAYER;
+use decant_core::api::{calls::desk_of, tuning::calls::RUNNING_KEYS_OF_A_PLAYER};
 use decant_harness::{cluster::Cluster, cluster::Plan, eventually, raw::trusting, stage::Stage};
 use league::{Player, Register, Show};
 use serde_json::{Value, json};
@@ -17,8 +17,7 @@ pub(crate) fn league(nodes: usize) -> Plan {
     Plan { arguments: vec!["league".into()], ..crate::plan(nodes) }
 }
 
-/// Sends these bytes to a door, and reads until the node closes. Returns the last status, and the body.
-fn exchange(cluster: &Cluster, request: &[u8]) -> Result<(u16, Value)> {
+fn connect(cluster: &Cluster) -> Result<impl Read + Write + use<>> {
     let url = fastrand::choice(cluster.doors()).context("no door")?;
     let address = url.split('/').nth(2).context("no host")?;
     let socket = TcpStream::connect_timeout(&address.parse()?, Duration::from_secs(1))?;
@@ -27,7 +26,16 @@ fn exchange(cluster: &Cluster, request: &[u8]) -> Result<(u16, Value)> {
     let name = socket.peer_addr()?.ip().into();
     let tls =
         rustls::ClientConnection::new(Arc::new(trusting(cluster).with_no_client_auth()), name)?;
-    let (mut stream, mut text) = (rustls::StreamOwned::new(tls, socket), String::new());
+    Ok(rustls::StreamOwned::new(tls, socket))
+}
+
+fn exchange(cluster: &Cluster, request: &[u8]) -> Result<(u16, Value)> {
+    finish(connect(cluster)?, request)
+}
+
+/// Sends these bytes to a door, and reads until the node closes. Returns the last status, and the body.
+fn finish(mut stream: impl Read + Write, request: &[u8]) -> Result<(u16, Value)> {
+    let mut text = String::new();
     stream.write_all(request)?;
     stream.read_to_string(&mut text)?;
     let text = text.trim_start_matches("HTTP/1.1 100 Continue\r\n\r\n");
@@ -135,6 +143,43 @@ fn a_call_with_a_key_runs_once_through_a_drain_and_kills() -> Result<()> {
     let gems = line.ask(Show {})?.gems;
     ensure!(gems > 20 && balances.iter().copied().eq(1..=gems), "{gems} gems, after {balances:?}");
     Ok(())
+}
+
+/// Part of a try is held up while its repeat gets 404, and its actor is then created. Returns that try's status.
+fn status_of_a_late_try(has_its_head_arrived: bool) -> Result<u16> {
+    let cluster = &Stage::start(league(3))?;
+    let (shop, key) = (&cluster.token("shop", &["*"], true), "Idempotency-Key: 1\r\n");
+    let (credit, gems) = ("player/ann/credit", r#"{"gems": 5}"#);
+    let head = format!("Authorization: Bearer {shop}\r\n{key}Content-Length: {}", gems.len());
+    let request = format!("POST /v1/call/{credit} HTTP/1.1\r\n{head}\r\n\r\n{gems}");
+    let held = gems.len() + usize::from(!has_its_head_arrived);
+    let (early, late) = request.as_bytes().split_at(request.len() - held);
+    let mut stream = connect(cluster)?;
+    stream.write_all(early)?;
+    if has_its_head_arrived {
+        let desk = desk_of("shop", true, b"1");
+        eventually(|| decant(cluster, &format!("actor show {desk}")).exits_with(0))?;
+    }
+    assert_eq!(post(cluster, shop, credit, key, gems)?.0, 404);
+    assert_eq!(post(cluster, shop, "player/ann/register", "", r#"{"name": "Ann"}"#)?.0, 200);
+    let (status, _) = finish(stream, late)?;
+    let balance = post(cluster, shop, "player/ann/show", "", "")?.1;
+    assert_eq!(balance["gems"], if status == 200 { 5 } else { 0 });
+    assert_eq!(post(cluster, shop, credit, key, gems)?, (200, json!(5)));
+    Ok(status)
+}
+
+#[test]
+fn a_try_does_not_run_once_a_later_one_was_told_that_its_call_has_failed() -> Result<()> {
+    assert_eq!(status_of_a_late_try(true)?, 503);
+    Ok(())
+}
+
+/// To a node it is a new try, and those may succeed.
+#[test]
+#[should_panic(expected = "it ran after its repeat's 404")]
+fn known_issue_a_try_that_a_proxy_has_held_does_not_run_after_a_failure() {
+    assert_ne!(status_of_a_late_try(false).unwrap(), 200, "it ran after its repeat's 404");
 }
 
 #[test]
