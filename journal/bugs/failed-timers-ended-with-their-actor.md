@@ -25,7 +25,7 @@ It gets one `on_leave` for the second stay. A game that counts its joins is then
 **The tests.** The story `what_has_failed_outlives_its_actor_and_runs_in_a_later_life_only_by_order`, and `a_timer_that_has_outlived_its_actor_is_apart_from_a_later_one_of_its_number`.
 The leads are shown by `a_cancelled_timer_does_not_fire_though_it_is_due_or_parked` and `an_actor_that_a_waiting_input_ends_ahead_of_its_deletion_gets_no_turn_after_that`.
 
-**The simulator's judge** is still a little milder than it was, as a second reader, a model, found. A repeating timer that was retried in its own life could fire in a later one unnoticed.
+**The simulator's judge** lets an input run in a later life only if its own life was over when an operator retried it. At first any retry would do, as a second reader, a model, found. A repeating timer that was retried in its own life could then have fired in a later one unnoticed.
 
 **The cost.** An ended actor with such an input keeps a sleeping tombstone, and status names it, until an operator discards it. It counts against the next life's room for parked inputs.
 

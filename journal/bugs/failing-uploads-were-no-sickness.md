@@ -25,4 +25,4 @@ It lacks the store once two of them have passed and its next trial has failed ag
 
 **Its cost.** While a large upload is stuck and small ones pass, that node and its neighbours each upload as many bytes at most every 3 s. Two more messages between peers.
 
-**The trials bred a bug,** which `no_message_of_a_peer_brings_a_node_down` found. A peer could ask for a trial of any size, and the node aborted as it made room for that. It now takes none of over 544 MiB. An actor with a huge runtime state can make a larger object, whose failure then gets no trial.
+**The trials bred a bug,** which `no_message_of_a_peer_brings_a_node_down` found. A peer could ask for a trial of any size, and the node aborted as it made room for that. It now takes none that is larger than any object. The first limit, of 544 MiB, forgot what the runtime keeps for an actor, as a second reader, a model, found.

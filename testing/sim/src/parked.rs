@@ -30,10 +30,10 @@ impl World {
         for ActorDetails { summary, contents, .. } in self.show_all()? {
             if contents.iter().flat_map(|it| &it.parked).any(|it| it.why.contains("as asked")) {
                 self.totals.count("retries by the operator", 1);
+                self.treat_parked(summary.name(), ParkedAction::Retry)?;
                 if let Some((actor, contents)) = summary.actor.as_ref().zip(contents) {
                     self.history().note_retry(actor, &contents.parked);
                 }
-                self.treat_parked(summary.name(), ParkedAction::Retry)?;
             }
         }
         Ok(())

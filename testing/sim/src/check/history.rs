@@ -355,6 +355,13 @@ impl History {
         self.actors[&turn.actor].lives[turn.life + 1..].iter().any(|it| it.last_seen.is_some())
     }
 
+    /// Whether the life that this turn belongs to may be over, seen or not.
+    pub(super) fn may_have_ended(&self, id: TurnId) -> bool {
+        let Record { actor, life, .. } = self.get(id);
+        self.actors[actor].lives.len() > life + 1
+            || self.turns.values().any(|it| it.actor == *actor && it.life == *life && it.ends())
+    }
+
     /// The turns of each actor that were seen, in order, over all its lives.
     pub(crate) fn seen(&self) -> BTreeMap<&Address, Vec<(TurnId, &Record)>> {
         let turns_of = |career: &Career| {

@@ -22,12 +22,15 @@ fn note_in(input: &ParkedInput) -> Option<Note> {
 }
 
 impl History {
-    /// Notes what an operator is about to have retried. Only these may run in a later life.
+    /// Notes what an operator has had retried. Only what had outlived its actor by then may run in
+    /// a later life.
     pub(crate) fn note_retry(&mut self, actor: &Address, inputs: &[ParkedInput]) {
         for input in inputs {
-            if let ParkedSort::Timer | ParkedSort::Result | ParkedSort::Answer = input.sort {
-                self.given
-                    .extend(note_in(input).map(|it| ((actor.clone(), it.stamp), input.times)));
+            if let ParkedSort::Timer | ParkedSort::Result | ParkedSort::Answer = input.sort
+                && let Some(Note { stamp: stamp @ Stamp::Turn(id, _), .. }) = note_in(input)
+                && self.may_have_ended(id)
+            {
+                self.given.insert((actor.clone(), stamp), input.times);
             }
         }
     }

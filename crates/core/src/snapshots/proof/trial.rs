@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use crate::api::objects::ObjectRequest;
-use crate::api::tuning::limits::MAX_STATE_BYTES;
+use crate::api::tuning::limits::{MAX_RUNTIME_BYTES, MAX_STATE_BYTES};
 use crate::api::tuning::objects::{OBJECT_BYTES, PROOF_BYTES, TRIAL_EVERY, TRIAL_WITNESSES};
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -74,7 +74,7 @@ impl Trials {
         let now = cx.now.instant;
         let is_free = self.running.is_none() && cx.is_past(self.next);
         // An object has its usual size, and one more actor at most.
-        let could_be_stored = bytes <= (OBJECT_BYTES + MAX_STATE_BYTES) as u64;
+        let could_be_stored = bytes <= (OBJECT_BYTES + MAX_STATE_BYTES + MAX_RUNTIME_BYTES) as u64;
         if !is_free || !could_be_stored || !cx.store.is_proven || !cx.store.still_stores(now) {
             return false;
         }
