@@ -271,9 +271,7 @@ impl<'a> Importer<'a> {
                     self.tally.existed += 1;
                     self.has_stray_copy |= line.is_in_doubt;
                 }
-                Some(ClientError::Refused(
-                    Refusal::BadImport(why) | Refusal::StillStopped(why),
-                )) => {
+                Some(ClientError::Refused(Refusal::BadImport(why))) => {
                     self.refuse(line.number, format!("{actor}: {why}"));
                     self.has_stray_copy |= line.is_in_doubt;
                 }

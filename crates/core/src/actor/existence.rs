@@ -42,11 +42,14 @@ impl RuntimeState {
 
 impl Actor {
     /// Gives the actor its last turn, and then ends it. No fault of the game's can prevent a deletion,
-    /// so a halted actor has no such turn, and one that fails isn't tried again.
+    /// so a halted actor has no such turn, and one that fails isn't tried again. If the turn has to
+    /// wait for a worker, the deletion waits with it.
     pub(super) fn delete(&mut self, run: &mut Run, deletion: Input) {
         if self.runtime.started && self.halt().is_none() {
             self.run_group(run, Input::LastTurn, run.now);
         }
-        self.end(run, deletion);
+        if !run.report.remedy_waits {
+            self.end(run, deletion);
+        }
     }
 }

@@ -41,7 +41,7 @@ impl Actor {
             // The visit has loaded the state anew, which changes nothing.
             Remedy::Resume => return Ok(()),
         }
-        if let Some(order) = *order {
+        if let Some(order) = order.filter(|_| !run.report.remedy_waits) {
             encode_into(&mut run.report.entries, &Entry::Obeyed(order));
             self.runtime.receipts.orders.push(order);
         }

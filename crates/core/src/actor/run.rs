@@ -189,6 +189,10 @@ impl Actor {
         let caller = runtime.caller_of(&input, call);
         match run.runner.admits(&runtime.address, call.name(), caller) {
             Ok(true) => {}
+            Ok(false) if matches!(input, Input::LastTurn) => {
+                run.report.remedy_waits = true;
+                return None;
+            }
             Ok(false) if input.comes_from_the_actor() => {
                 if let Input::Retry(id) = input {
                     runtime.parking.postpone(id);

@@ -220,7 +220,7 @@ impl Host {
             return self.lose(cx, log, id, why);
         }
         let actor = report.actor.take().expect("only an unreadable actor stays away");
-        if actor.has_postponed() {
+        if actor.has_postponed() || report.remedy_waits {
             self.scheduler.note_postponed(id);
         }
         if actor.has_unacked_letters() {
@@ -239,6 +239,7 @@ impl Host {
 
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
         let slot = self.actors.get_mut(id).expect("it was visited");
+        slot.remedy_waits = report.remedy_waits;
         slot.is_urgent = report.has_clients || (slot.is_urgent && slot.has_work());
         if report.was_treated {
             let slot = self.actors.get_mut(id).expect("it was visited");

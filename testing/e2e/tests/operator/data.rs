@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, fs, process::Command, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
-use decant_core::api::jobs::JOBS;
+use decant_core::api::{aborts::Abort, jobs::JOBS, work::LOAD};
+use decant_core::time::WallTime;
 use decant_e2e::gifts::{Hero, Ring, Wish};
 use decant_harness::{check, cluster::Cluster, eventually, stage::Stage};
 use league::{Board, Credit, Player, Rank, Score, Top};
@@ -17,6 +18,7 @@ use crate::{
     command::{Exits, decant, has},
     erasure::files_with,
     heroes::{self, await_diary, peek, wish},
+    status::etcdctl,
 };
 
 fn line_of(number: usize) -> String {
@@ -198,6 +200,35 @@ fn one_actor_is_restored_from_a_backup_with_its_timers() -> Result<()> {
     let rings = eventually(|| peek(cluster, &ann))?.rings;
     await_diary(cluster, &ann, |diary| diary.given == 1 && diary.rings > rings)?;
     check!(peek(cluster, &bob)?.coins == 2, "another actor went back too")
+}
+
+/// The overdue timer needs a load in the restore's own visit.
+#[test]
+fn a_restore_succeeds_though_its_actor_then_waits_since_loads_are_closed() -> Result<()> {
+    let (cluster, ann) = (&Stage::start(heroes::plan(2))?, Hero::at("ann"));
+    let give = || wish(cluster, &ann, Wish::Give { to: "bob".into(), is_cursed: false });
+    give()?;
+    wish(cluster, &ann, Wish::Ring { in_ms: 100, repeats: true, ring: Ring::default() })?;
+    let backup = url(cluster, "backup");
+    decant(cluster, &format!("backup {backup}")).exits_with(0)?;
+    give()?;
+
+    cluster.enter()?;
+    let at = WallTime(std::time::UNIX_EPOCH.elapsed()?.as_micros().try_into()?);
+    let abort = Abort { task: LOAD.into(), player: None, at };
+    for nth in 0..6 {
+        let txn = abort.write(&format!("hero/bad-{nth}").parse()?, &[]).context("no write")?;
+        for (key, value) in txn.write {
+            let put = ["put", &format!("decant/{key}"), &value.context("no value")?];
+            ensure!(etcdctl(cluster, &put)?, "etcd has refused {key}");
+        }
+    }
+    eventually(|| has(&decant(cluster, "status").exits_with(6)?, "keeps ending nodes"))?;
+
+    decant(cluster, &format!("actor restore hero/ann --from {backup}")).exits_with(0)?;
+    let shown = decant(cluster, "actor show hero/ann --json").json(0)?;
+    assert_eq!(shown["condition"], "halted", "{shown}");
+    check!(shown["contents"]["state"]["diary"]["given"] == 1, "it wasn't restored: {shown}")
 }
 
 #[test]

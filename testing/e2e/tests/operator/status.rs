@@ -105,7 +105,7 @@ fn a_blocked_drain_shows_whoever_ordered_it() -> Result<()> {
 }
 
 /// Runs `etcdctl` in the cluster's network.
-fn etcdctl(cluster: &Cluster, arguments: &[&str]) -> Result<bool> {
+pub(crate) fn etcdctl(cluster: &Cluster, arguments: &[&str]) -> Result<bool> {
     let mut command = Command::new("etcdctl");
     command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
     command.arg(format!("--endpoints={}", cluster.directory().endpoints().join(",")));

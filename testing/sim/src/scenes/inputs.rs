@@ -392,6 +392,24 @@ fn an_order_to_retry_outlasts_a_wait_for_its_turn() {
 }
 
 #[test]
+fn a_deletion_waits_until_its_last_turn_is_admitted() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        world.history().rations_are_used_up = true;
+        world.order(1, Command::Treat(ActorName::Address(address(SAVED)), Remedy::Delete));
+        world.run_for(SECOND)?;
+        ensure!(world.closing_code(seat).is_none(), NothingLost, "it had no last turn");
+        world.history().rations_are_used_up = false;
+        world.until("the deletion", |world| world.closing_code(seat).is_some())?;
+        world.history().note_deletion(&address(SAVED));
+        Ok(())
+    });
+}
+
+#[test]
 fn an_order_to_retry_one_parked_letter_runs_no_other() {
     tell(|world| {
         let name = park_letters_of_an_earlier_life(world)?;

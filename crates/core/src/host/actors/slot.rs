@@ -40,6 +40,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) awaits_holders_until: Instant,
     /// What an operator has ordered, until a visit has done it.
     pub(in crate::host) remedy: Option<std::sync::Arc<OrderedRemedy>>,
+    /// Whether the remedy is tried again only with what else is postponed.
+    pub(in crate::host) remedy_waits: bool,
     /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
     pub(in crate::host) holds_ended_state: bool,
     /// Copies of [`Actor::is_loaded`] and [`Actor::is_tombstone`], which spare the loop a look at cold memory.
@@ -108,6 +110,7 @@ impl Slot {
             holds_back_effects: false,
             awaits_holders_until: Instant::default(),
             remedy: None,
+            remedy_waits: false,
             holds_ended_state: false,
             is_loaded: false,
             is_tombstone: false,
@@ -169,7 +172,7 @@ impl Slot {
 
     /// Whether it must stay in memory. If it slept, it would turn the same mail away again.
     pub(in crate::host) fn expects_work(&self) -> bool {
-        self.has_work() || self.is_awaited()
+        self.has_work() || self.is_awaited() || self.remedy.is_some()
     }
 
     /// Whether a visit would have anything to do, timers aside.
@@ -177,7 +180,7 @@ impl Slot {
         let of_actor = |actor: &Actor| actor.halt().is_none() && actor.waiting() > 0;
         !self.mail.envelopes().is_empty()
             || !self.followed.is_empty()
-            || self.remedy.is_some()
+            || (self.remedy.is_some() && !self.remedy_waits)
             || self.chores != Chores::default()
             || self.actor.as_deref().map_or(!self.is_asleep(), of_actor)
     }

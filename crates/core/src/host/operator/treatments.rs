@@ -8,7 +8,7 @@ use std::sync::Arc;
 use decant_wire::Address;
 
 use crate::actor::try_dump;
-use crate::api::actors::{ActorName, OrderedRemedy, ParkedAction, Remedy};
+use crate::api::actors::{ActorName, OrderedRemedy, ParkedAction, ParkedOrder, Remedy};
 use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
@@ -169,9 +169,12 @@ impl Host {
             return Some(self.runs_here(cx, id).and_then(|_| Err(self.delay(id))));
         };
         if slot.remedy.is_none() {
-            // Parked inputs are discarded or returned whether or not their actor can run.
-            let is_done = matches!(remedy, Remedy::Parked(it) if it.action != ParkedAction::Retry);
-            return Some(still_stopped.filter(|_| !is_done).map_or(Ok(()), Err));
+            // Any other has taken effect, whether or not its actor can run now.
+            let is_to_run = matches!(
+                remedy,
+                Remedy::Resume | Remedy::Parked(ParkedOrder { action: ParkedAction::Retry, .. })
+            );
+            return Some(still_stopped.filter(|_| is_to_run).map_or(Ok(()), Err));
         }
         // Errors may pass, and only the image knows of a deletion for good, or can run `on_delete`.
         let is_lost =
