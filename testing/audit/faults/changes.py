@@ -11,6 +11,8 @@ from .values import actors_on
 ACTORS, LEVEL, GEMS = 6, 7, 100
 # The timers must outlast the replacement of a node.
 TIMER_S = 15
+# The exit code of a node whose build may not join.
+REFUSED = 2
 
 
 def ask_each(stage, actors, name, **body):
@@ -91,20 +93,24 @@ def hidden_field(stage):
 
 
 def renamed_field(stage):
-    """A release renames a field, and has nothing that reads the old name. Its node may stop those actors, but not take them for empty."""
-    (canary, other), old = stage.nodes[:2], current(stage)
+    """A release renames a field, and has nothing that reads the old name. It is refused, and no actor stops or is taken for empty."""
+    cluster, (canary, other), old = stage.cluster, stage.nodes[:2], current(stage)
     safes = actors_on(stage, other, "safe", ACTORS)
     expect(stage, "full safes", ask_each(stage, safes, "add", count=GEMS), GEMS)
-    replace(stage, canary, old + 1, "renamed")
-    for safe in safes:
-        # Half of them are woken first.
-        if safe in safes[::2]:
-            expect(stage, f"{safe} beside that release", ask_each(stage, [safe], "add", count=0), GEMS, None)
-        try_to_move(stage, [safe], canary)
-    expect(stage, "the safes in that release", ask_each(stage, safes, "add", count=0), GEMS, None)
-    # The last node of a release that raised a `VERSION` can't drain.
-    die(stage, canary)
+    if not stage.await_safe(canary, stage.drain(canary)):
+        raise Missed(f"{canary} did not drain")
+    cluster.kill(canary)
+    stage.replaced.add(canary)
+    cluster.versions[canary], cluster.changes[canary] = old + 1, "renamed"
+    logged = cluster.log(canary).stat().st_size
+    stage.start(canary)
+    code = wait_for(cluster.processes[canary].poll, SETTLE_S)
+    if code != REFUSED or b"lacks the added field `gems`" not in cluster.log(canary).read_bytes()[logged:]:
+        stage.flag("release", f"a build with a renamed field was not refused for it; its exit code is {code}")
+    cluster.kill(canary)
+    expect(stage, "the safes beside that release", ask_each(stage, safes[::2], "add", count=0), GEMS)
     start(stage, canary, old)
+    bring(stage, safes, canary)
     expect_none_waiting(stage)
     expect(stage, "the safes after that release", ask_each(stage, safes, "add", count=0), GEMS)
     delete(stage, safes)
