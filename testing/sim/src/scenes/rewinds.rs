@@ -107,6 +107,25 @@ fn a_save_leaves_out_the_deliveries_that_clients_have_confirmed() {
     });
 }
 
+/// The save has so many turns that the runtime state would be smaller, and no snapshot follows it.
+#[test]
+fn a_busy_match_that_has_ended_stays_empty_after_a_crash() {
+    let adjust = |it: &mut Plan| {
+        plan(it);
+        it.config.checkpoint_interval = Duration::from_secs(4);
+        it.config.garbage_interval = Duration::from_secs(20);
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.keep_asking(seat, 450 * MILLISECOND)?;
+        world.send_from(seat, Deed::End)?;
+        world.until("the end", |world| world.closing_code(seat).is_some())?;
+        world.power_off(HOME)?;
+        let seat = world.sit(MATCH)?;
+        world.ask(seat, Deed::Nothing).map(drop)
+    });
+}
+
 #[test]
 fn a_match_is_saved_soon_though_nothing_more_happens() {
     tell(|world| {
