@@ -25,7 +25,7 @@ namespace Decant.Tests
                     new Talker("room/1").Obey();
                     return 0;
                 default:
-                    var plain = MethodsOf(typeof(Frames), typeof(BodyTests), typeof(PlayedDoor), typeof(Platform));
+                    var plain = MethodsOf(typeof(Frames), typeof(BodyTests), typeof(PlayedDoor), typeof(Reading), typeof(Platform));
                     return Run(plain.Concat(ScriptPlayer.AllCases()));
             }
         }

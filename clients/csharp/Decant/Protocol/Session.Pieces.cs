@@ -8,9 +8,6 @@ namespace Decant.Protocol
     // Putting a large delivery together from its pieces.
     internal sealed partial class Session
     {
-        /// <summary>The door's own ping waits behind a download, so a client says this often that it is still there.</summary>
-        const double SignOfLifeMs = 1000;
-
         /// <summary>The pieces that have come on one connection.</summary>
         sealed class Download
         {
@@ -33,7 +30,7 @@ namespace Decant.Protocol
                 else if (downloads[index].Link == link) download = downloads[index];
             }
             if (!(frame is DoorFrame.Piece piece) || !IsRead(link)) return frame;
-            if (download == null) downloads.Add(download = new Download { Link = link, PingAt = now + SignOfLifeMs });
+            if (download == null) downloads.Add(download = new Download { Link = link, PingAt = now + SignOfLife.EveryMs });
             download.Bytes.Write(piece.Bytes, 0, piece.Bytes.Length);
             if (piece.Last)
             {
@@ -42,7 +39,7 @@ namespace Decant.Protocol
             }
             if (download.PingAt <= now)
             {
-                download.PingAt = now + SignOfLifeMs;
+                download.PingAt = now + SignOfLife.EveryMs;
                 frames.Add(new Addressed { Link = link, Frame = new ClientFrame.Ping() });
             }
             return frame;

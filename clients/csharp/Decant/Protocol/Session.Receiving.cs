@@ -32,6 +32,7 @@ namespace Decant.Protocol
             }
             if (heartbeat.SilentSince != null && !MustHandOver) DropDial();
             heartbeat.Hear(now);
+            signOfLife.Hear(now, frame);
             // A resume brings small frames first, and then the large one that the last connection was given up for. So
             // only a connection that speaks after it would have been given up shows progress.
             if (now >= current.OpenedAt + timing.Patience.TotalMilliseconds * (3 << silences)) silences = 0;

@@ -42,6 +42,7 @@ namespace Decant.Protocol
         readonly string name;
         readonly Timing timing;
         readonly Dialer dialer;
+        readonly SignOfLife signOfLife = new SignOfLife();
         readonly Heartbeat heartbeat;
         readonly Channels channels = new Channels();
         /// <summary>Frames that don't count against the window.</summary>
@@ -188,6 +189,8 @@ namespace Decant.Protocol
                     Write(next);
                     if (next is ClientFrame.Message message) RepeatOnOverlapping(message);
                 }
+                if (signOfLife.IsDue && !HasFramesFor(current.Link)) Write(new ClientFrame.Ping());
+                if (HasFramesFor(current.Link)) signOfLife.Give(now);
                 heartbeat.Expect(now, channels.IsExpecting);
             }
             if (!channels.HasUnreported) ackAt = Never;
@@ -198,6 +201,15 @@ namespace Decant.Protocol
             }
             output.AddRange(frames);
             frames.Clear();
+        }
+
+        bool HasFramesFor(long link)
+        {
+            foreach (var next in frames)
+            {
+                if (next.Link == link) return true;
+            }
+            return false;
         }
 
         /// <summary>So many milliseconds have passed that the clock leaves out, as when the device has slept.</summary>

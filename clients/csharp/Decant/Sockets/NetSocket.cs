@@ -1,10 +1,13 @@
 using System;
 using System.Collections.Concurrent;
+using System.Diagnostics;
 using System.IO;
 using System.Net.Security;
 using System.Net.WebSockets;
 using System.Threading;
 using System.Threading.Tasks;
+using Decant.Protocol;
+using Decant.Wire;
 
 namespace Decant.Sockets
 {
@@ -18,6 +21,9 @@ namespace Decant.Sockets
         readonly ConcurrentQueue<byte[]> outgoing = new ConcurrentQueue<byte[]>();
         readonly SemaphoreSlim outgoingCount = new SemaphoreSlim(0);
         readonly CancellationTokenSource disposed = new CancellationTokenSource();
+        readonly Stopwatch clock = Stopwatch.StartNew();
+        /// <summary>Stands in for the session's while the game doesn't poll, so it waits longer than that. Lock it.</summary>
+        readonly SignOfLife signOfLife = new SignOfLife(2 * SignOfLife.EveryMs);
         volatile bool hasOpened;
         volatile string problem;
 
@@ -29,6 +35,7 @@ namespace Decant.Sockets
 
         public void Send(byte[] message)
         {
+            lock (signOfLife) signOfLife.Give(clock.Elapsed.TotalMilliseconds);
             outgoing.Enqueue(message);
             outgoingCount.Release();
         }
@@ -69,10 +76,21 @@ namespace Decant.Sockets
                 var part = await socket.ReceiveAsync(buffer, CancellationToken.None);
                 if (part.MessageType != WebSocketMessageType.Binary) return;
                 message.Write(buffer.Array, 0, part.Count);
+                PingIfDue(part.Count);
                 if (!part.EndOfMessage) continue;
                 incoming.Enqueue(message.ToArray());
                 message.SetLength(0);
             }
+        }
+
+        void PingIfDue(int bytesRead)
+        {
+            lock (signOfLife)
+            {
+                signOfLife.Hear(clock.Elapsed.TotalMilliseconds, bytesRead);
+                if (!signOfLife.IsDue) return;
+            }
+            new FrameWriter().Write(new[] { new ClientFrame.Ping() }, Send);
         }
 
         async Task Write(WebSocket socket)

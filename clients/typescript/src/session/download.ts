@@ -2,9 +2,7 @@
 
 import { concat, decodeFrames } from "../binary.js";
 import type { DoorFrame } from "../frames.js";
-
-/** The door's own ping waits behind a download, so a client says this often that it is still there. */
-const SIGN_OF_LIFE_MS = 1000;
+import { SIGN_OF_LIFE_MS } from "./sign-of-life.js";
 
 /** The pieces that have come on one connection. */
 export class Download {

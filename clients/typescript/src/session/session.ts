@@ -20,6 +20,7 @@ import { Dialer } from "./dialer.js";
 import { Download } from "./download.js";
 import type { Cause, SessionEvent, SessionOptions } from "./api.js";
 import { Heartbeat } from "./heartbeat.js";
+import { SignOfLife } from "./sign-of-life.js";
 import { Renewal } from "./renewal.js";
 import { Spare, type Welcome } from "./spare.js";
 import { Tokens } from "./tokens.js";
@@ -75,6 +76,7 @@ export class Session {
   readonly #renewal: Renewal;
   readonly #channels = new Channels();
   readonly #dialer: Dialer;
+  readonly #signOfLife = new SignOfLife();
   readonly #heartbeat: Heartbeat;
   #current: Current | undefined;
   #spare: Spare | undefined;
@@ -268,6 +270,7 @@ export class Session {
     }
     if (this.#heartbeat.silentSince !== undefined && !this.#mustHandOver) this.#dropDial();
     this.#heartbeat.hear(now);
+    this.#signOfLife.hear(now, frame);
     // A resume brings small frames first, and then the large one that the last connection was given
     // up for. So only a connection that speaks after it would have been given up shows progress.
     const trialMs = this.options.timing.patienceMs * (3 << this.#silences);
@@ -361,6 +364,10 @@ export class Session {
       for (let next; (next = this.#channels.nextFrame());) {
         frames.push([this.#current.link, next], ...this.#repeatOnOverlapping(next));
       }
+      const { link } = this.#current;
+      const sends = () => frames.some(([to]) => to === link);
+      if (this.#signOfLife.isDue && !sends()) frames.push([link, { type: "ping" }]);
+      if (sends()) this.#signOfLife.give(now);
       this.#heartbeat.expect(now, this.#channels.isExpecting);
     }
     if (!this.#channels.hasUnreported) this.#ackAt = Infinity;

@@ -12,6 +12,7 @@ mod heartbeat;
 mod pieces;
 mod receive;
 mod renewal;
+mod sign_of_life;
 mod switching;
 mod tokens;
 mod views;
@@ -30,6 +31,7 @@ use self::{
     dialer::Dialer,
     heartbeat::{Heartbeat, Verdict},
     pieces::Download,
+    sign_of_life::SignOfLife,
     switching::{Spare, Welcomed},
     tokens::Tokens,
 };
@@ -67,6 +69,7 @@ pub struct Session {
     dialer: Dialer,
     current: Option<Current>,
     heartbeat: Heartbeat,
+    sign_of_life: SignOfLife,
     /// The dial beside a silent connection, once it has been welcomed.
     spare: Option<Spare>,
     /// A dial that has been welcomed, and the number of the token that it has to accept before it is used.
@@ -113,6 +116,7 @@ impl Session {
             dialer: Dialer::new(options.doors, options.seed),
             current: None,
             heartbeat: Heartbeat::new(now),
+            sign_of_life: SignOfLife::given(now),
             spare: None,
             catching_up: None,
             overlap: None,
@@ -291,10 +295,15 @@ impl Session {
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Link, ClientFrame)> {
         let mut frame = self.frames.pop_front().or_else(|| {
             let link = self.link()?;
-            let frame = self.channels.next_frame()?;
+            let Some(frame) = self.channels.next_frame() else {
+                return self.sign_of_life.is_due.then_some((link, ClientFrame::Ping));
+            };
             self.repeat_on_overlapping(&frame);
             Some((link, frame))
         });
+        if frame.as_ref().is_some_and(|(to, _)| Some(*to) == self.link()) {
+            self.sign_of_life = SignOfLife::given(now);
+        }
         if let Some((_, ClientFrame::Join { channel, repeat, .. })) = &mut frame {
             *repeat = self.channels.update(*channel, |it| it.date_join(now + self.slept)).flatten();
             if repeat.is_none() {

@@ -1,13 +1,10 @@
 //! Putting a large delivery together from its pieces.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use decant_wire::{ClientFrame, DoorFrame, binary};
 
-use super::{Link, Session};
-
-/// The door's own ping waits behind a download, so a client says this often that it is still there.
-const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+use super::{Link, Session, sign_of_life::SIGN_OF_LIFE};
 
 /// The pieces that have come on one connection.
 pub(super) struct Download {

@@ -31,6 +31,7 @@ impl Session {
             }
             self.end_silence();
             self.heartbeat.hear(now);
+            self.sign_of_life.hear(now, &frame);
             self.forget_silences(now);
             // This needs no timer, since a connection that works answers pings.
             if self.tokens.take_retry(now) {
