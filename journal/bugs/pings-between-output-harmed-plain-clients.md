@@ -25,7 +25,7 @@ and the gap doubles with each that is unanswered beyond 32. The C# writer now re
 
 **The test** is `a_burst_brings_too_few_pings_to_pass_for_a_flood`. The writer's end has none, since it takes a race within Mono.
 
-**What is left.** That race can still meet the one ping of a quiet second. It now costs a reconnect.
+That race could still meet the one ping of a quiet second, and [was ended later](monos-pong-met-a-send.md).
 
 **The cost.** Behind a proxy, a plain client must read a 32nd of a large message in 4 s. One that answers only the last of several pings gets ever fewer between its output.
 

@@ -3,7 +3,6 @@ using System.Collections.Concurrent;
 using System.Diagnostics;
 using System.IO;
 using System.Net.Security;
-using System.Net.WebSockets;
 using System.Threading;
 using System.Threading.Tasks;
 using Decant.Protocol;
@@ -11,14 +10,19 @@ using Decant.Wire;
 
 namespace Decant.Sockets
 {
-    /// <summary>A WebSocket of .NET's, which is read and written on the thread pool.</summary>
+    /// <summary>A WebSocket on a stream of .NET's, which is read and written on the thread pool.</summary>
     internal sealed class NetSocket : ISocket
     {
-        const int BufferBytes = 16 << 10;
+        struct Frame
+        {
+            public Opcode Opcode;
+            public byte[] Payload;
+        }
+
         static readonly TimeSpan TimeForLastWords = TimeSpan.FromSeconds(1);
 
         readonly ConcurrentQueue<byte[]> incoming = new ConcurrentQueue<byte[]>();
-        readonly ConcurrentQueue<byte[]> outgoing = new ConcurrentQueue<byte[]>();
+        readonly ConcurrentQueue<Frame> outgoing = new ConcurrentQueue<Frame>();
         readonly SemaphoreSlim outgoingCount = new SemaphoreSlim(0);
         readonly CancellationTokenSource disposed = new CancellationTokenSource();
         readonly Stopwatch clock = Stopwatch.StartNew();
@@ -36,25 +40,28 @@ namespace Decant.Sockets
         public void Send(byte[] message)
         {
             lock (signOfLife) signOfLife.Give(clock.Elapsed.TotalMilliseconds);
-            outgoing.Enqueue(message);
-            outgoingCount.Release();
+            Enqueue(Opcode.Binary, message);
         }
 
         public byte[] Receive() => Take(incoming);
 
         public void Dispose() => Task.Run(() => disposed.Cancel());
 
-        static byte[] Take(ConcurrentQueue<byte[]> queue) => queue.TryDequeue(out var message) ? message : null;
+        static T Take<T>(ConcurrentQueue<T> queue) => queue.TryDequeue(out var first) ? first : default(T);
+
+        void Enqueue(Opcode opcode, byte[] payload)
+        {
+            outgoing.Enqueue(new Frame { Opcode = opcode, Payload = payload });
+            outgoingCount.Release();
+        }
 
         async Task Run(string url, RemoteCertificateValidationCallback trust)
         {
             try
             {
                 using (var stream = await Handshake.Open(new Uri(url), trust, disposed.Token))
-                using (var socket = WebSocket.CreateClientWebSocket(
-                    stream, null, BufferBytes, BufferBytes, Timeout.InfiniteTimeSpan, false,
-                    WebSocket.CreateClientBuffer(BufferBytes, BufferBytes)))
                 {
+                    var socket = new Framing(stream);
                     hasOpened = true;
                     _ = Write(socket);
                     await Read(socket);
@@ -67,17 +74,26 @@ namespace Decant.Sockets
             }
         }
 
-        async Task Read(WebSocket socket)
+        async Task Read(Framing socket)
         {
-            var buffer = new ArraySegment<byte>(new byte[BufferBytes]);
             var message = new MemoryStream();
+            var next = Opcode.Binary;
             while (true)
             {
-                var part = await socket.ReceiveAsync(buffer, CancellationToken.None);
-                if (part.MessageType != WebSocketMessageType.Binary) return;
-                message.Write(buffer.Array, 0, part.Count);
-                PingIfDue(part.Count);
-                if (!part.EndOfMessage) continue;
+                var head = await socket.ReadHead();
+                var isPart = head.Opcode == next;
+                if (!isPart && head.Opcode != Opcode.Ping && head.Opcode != Opcode.Pong) return;
+                var payload = isPart ? message : new MemoryStream();
+                for (var left = head.Length; left > 0;)
+                {
+                    var count = await socket.ReadSome(payload, left);
+                    left -= count;
+                    PingIfDue(count);
+                }
+                if (head.Opcode == Opcode.Ping) Enqueue(Opcode.Pong, payload.ToArray());
+                if (!isPart) continue;
+                next = head.IsLast ? Opcode.Binary : Opcode.Continuation;
+                if (!head.IsLast) continue;
                 incoming.Enqueue(message.ToArray());
                 message.SetLength(0);
             }
@@ -93,15 +109,15 @@ namespace Decant.Sockets
             new FrameWriter().Write(new[] { new ClientFrame.Ping() }, Send);
         }
 
-        async Task Write(WebSocket socket)
+        async Task Write(Framing socket)
         {
             try
             {
                 while (true)
                 {
                     await outgoingCount.WaitAsync(disposed.Token);
-                    var bytes = new ArraySegment<byte>(Take(outgoing));
-                    await socket.SendAsync(bytes, WebSocketMessageType.Binary, true, CancellationToken.None);
+                    var frame = Take(outgoing);
+                    await socket.Write(frame.Opcode, frame.Payload);
                 }
             }
             catch (Exception error)
