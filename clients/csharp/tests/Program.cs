@@ -2,13 +2,25 @@ using System;
 using System.Collections.Generic;
 using System.Linq;
 using System.Reflection;
+using System.Runtime.InteropServices;
 
 namespace Decant.Tests
 {
     /// <summary>Runs the tests that need no cluster, or one of the programs that testing/e2e starts.</summary>
     static class Program
     {
-        static int Main(string[] arguments)
+        /// <summary>Mono's shutdown can crash if a socket gets data meanwhile, so this leaves it out.</summary>
+        static void Main(string[] arguments)
+        {
+            var code = Run(arguments);
+            Console.Out.Flush();
+            Exit(code);
+        }
+
+        [DllImport("libc", EntryPoint = "_exit")]
+        static extern void Exit(int code);
+
+        static int Run(string[] arguments)
         {
             switch (arguments.FirstOrDefault())
             {
