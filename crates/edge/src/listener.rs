@@ -19,8 +19,9 @@ const BACKLOG: i32 = 8192;
 const ACCEPTS_PER_PASS: usize = 16;
 /// How long to wait when accepting fails, as it does when the process is out of files.
 const BACKOFF: Duration = Duration::from_millis(100);
-/// How long a client's machine may be silent, or may refuse all output, before it is dropped.
-const DEAD_CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long a client's machine may be silent before it is dropped. A caller, and a client that has been closed, may
+/// refuse all output for as long.
+pub(crate) const DEAD_CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
 /// These two bound what the kernel holds for a connection, and so what a move must carry.
 pub(crate) const RECEIVE_BUFFER_BYTES: usize = 128 << 10;
 const UNSENT_BYTES: u32 = 64 << 10;

@@ -15,5 +15,6 @@ pub(crate) mod tap;
 pub(crate) mod tunnel;
 
 pub(crate) use syscalls::{
-    grow_file_table, kill_group, knows_round_trip, quiet_for, sending, wait_for_packets_in_flight,
+    grow_file_table, kill_group, knows_round_trip, probe_at_least_every, quiet_for, sending,
+    unanswered, wait_for_packets_in_flight,
 };

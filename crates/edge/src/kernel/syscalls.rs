@@ -83,6 +83,21 @@ pub(crate) fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
     Ok(Duration::from_millis(milliseconds.into()))
 }
 
+/// How many probes in a row a TCP socket's peer has left unanswered, and how long ago anything came from it.
+pub(crate) fn unanswered(socket: &impl AsRawFd) -> io::Result<(u8, Duration)> {
+    // `tcpi_last_data_recv` and `tcpi_last_ack_recv` are the 14th and 15th words.
+    let [first, .., data, acknowledgement] = get::<15>(socket, libc::SOL_TCP, libc::TCP_INFO)?;
+    let [.., probes] = first.to_ne_bytes();
+    Ok((probes, Duration::from_millis(data.min(acknowledgement).into())))
+}
+
+/// Bounds the pauses between a TCP socket's probes, and between its retransmissions. Linux before 6.15 refuses
+/// that, and lets them grow to two minutes.
+pub(crate) fn probe_at_least_every(socket: &impl AsRawFd, pause: Duration) -> io::Result<()> {
+    const TCP_RTO_MAX_MS: c_int = 44;
+    set(socket, libc::SOL_TCP, TCP_RTO_MAX_MS, &[pause.as_millis() as u32])
+}
+
 pub(crate) fn knows_round_trip(socket: &impl AsRawFd) -> io::Result<bool> {
     // `tcpi_rtt` is the 18th word.
     let [.., microseconds] = get::<18>(socket, libc::SOL_TCP, libc::TCP_INFO)?;

@@ -17,6 +17,8 @@ impl Table {
     }
 
     pub(super) fn keep_alive(&mut self, id: ConnectionId, now: Instant) {
+        #[cfg(linux)]
+        self.time_out_if_silent(id);
         let Some(connection) = find(&mut self.slots, id) else { return };
         if !std::mem::take(&mut connection.has_had_output) && connection.stage == Stage::Live {
             connection.stream.websocket.ping();
