@@ -280,6 +280,30 @@ fn a_silence_goes_on_through_a_move() {
     assert_eq!(frame, [0x81, 0], "it was pinged again");
 }
 
+/// The target's kernel has yet to send anything again, so the output passes for a download.
+#[test]
+fn known_issue_a_silence_goes_on_through_a_move_though_much_output_waits() {
+    // So long that no look is due by the real clock.
+    let silence = Duration::from_secs(4000);
+    let Some([a, b]) = two_hosts_with(Limits { silence, ..Limits::default() }, None) else {
+        return;
+    };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    // From here on the client's kernel gets nothing.
+    shell("nft 'table ip t { chain c { type filter hook input priority 0; policy drop; }; }'");
+    let moved = a.move_socket(&b);
+    let is_reported = b.0.with(move |edge| {
+        edge.watch(moved, false);
+        edge.send(moved, Kind::Binary, &[7; 20_000]);
+        let began = std::time::Instant::now();
+        (0..=10).for_each(|eighths| edge.flush(began + silence / 8 * eighths));
+        std::iter::from_fn(|| edge.poll()).any(|it| matches!(it, EdgeEvent::Silent(_)))
+    });
+    // Not `should_panic`, since without root this test is skipped.
+    assert!(!is_reported, "the silence is reported in time now, so make this a regular test");
+}
+
 #[test]
 fn a_response_that_is_on_its_way_moves_with_its_door() {
     let Some([a, b]) = two_hosts(None) else { return };
