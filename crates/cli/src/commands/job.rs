@@ -73,7 +73,7 @@ impl Job {
                 let last = door.ask(access, jobs, &CancelJob { name: name.clone() }).await?;
                 let last =
                     last.ok_or_else(|| Kind::Usage.because(format!("no job is named {name}")))?;
-                output.result(&last, || format!("{}\nIt is cancelled.", line(&last)));
+                output.result(&last, || cancelled(&last));
             }
             Command::Start(start) => {
                 let (waits, order) = (!start.no_wait, start.into_order()?);
@@ -130,6 +130,20 @@ async fn follow(
     Ok(job)
 }
 
+/// A run's parts report, and hear of a cancel, only now and then.
+fn cancelled(job: &JobStatus) -> String {
+    let JobStatus { began, progress, .. } = job;
+    let is_under_way = began.is_some() && (progress.is_sending() || progress.waiting() > 0);
+    let rest = match is_under_way {
+        true => {
+            ", but more actors than are counted as done may have the message, or may yet get it. \
+             The run stops within about a second, and what it has sent still arrives."
+        }
+        false => ".",
+    };
+    format!("{}\nIt is cancelled{rest}", line(job))
+}
+
 fn line(job: &JobStatus) -> String {
     let JobStatus { name, kind, message, runs, began, next, progress, .. } = job;
     let at = |seconds: u64| time(WallTime(seconds.saturating_mul(1_000_000)));
@@ -160,6 +174,7 @@ fn describe(progress: &Progress) -> String {
 #[cfg(test)]
 mod tests {
     use clap::Parser;
+    use decant_core::api::tuning::calls::JOB_PARTS;
 
     use super::*;
 
@@ -172,6 +187,19 @@ mod tests {
     fn first_run(from: &str) -> Option<u64> {
         let line = Line::try_parse_from(["start", "event", "player", "gift", "--from", from]);
         line.ok()?.start.into_order().ok()?.from
+    }
+
+    #[test]
+    fn a_cancel_gives_a_count_as_final_only_if_no_run_is_under_way() {
+        let is_final = |began, parts_sent, sent| {
+            let progress = Progress { parts_sent, sent, ..Progress::default() };
+            let [name, kind, message] = ["apology", "player", "credit"].map(String::from);
+            let (every_s, runs, next) = (None, 1, None);
+            cancelled(&JobStatus { name, kind, message, every_s, runs, began, next, progress })
+                .ends_with("It is cancelled.")
+        };
+        assert!(is_final(None, 0, 0) && is_final(Some(0), JOB_PARTS, 0));
+        assert!(!is_final(Some(0), 0, 0) && !is_final(Some(0), JOB_PARTS, 1));
     }
 
     #[test]

@@ -28,7 +28,8 @@ pub struct OrderJob {
 }
 message!(OrderJob, "order" => Result<JobStatus, String>);
 
-/// Stops a job within about a second, and forgets it. The answer is its last status.
+/// Stops a job within about a second, and forgets it. The answer is its last status, which lacks
+/// the last second or two of a run that is under way.
 #[data]
 pub struct CancelJob {
     /// Its name.
