@@ -25,6 +25,7 @@ use super::timer::{Due, Timer, round_up};
 use super::turn::{Input, StateHash, TurnRecord, TurnResult};
 use super::views::Author;
 use crate::api::game::{Output, Repeat, ended_unanswered, never_answered};
+use crate::api::jobs::JOBS;
 use crate::encoding::stored;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Instigator, Letter, News, Outgoing};
@@ -243,6 +244,8 @@ impl RuntimeState {
         let is_idle = result.as_ref().is_ok_and(|it| !it.outputs.iter().any(Output::starts_work));
         sink.instigator = match input {
             Input::Send { .. } if is_idle => Instigator::default(),
+            // A job is the game's. What stops the player who started it must stop no run.
+            _ if self.address.kind() == JOBS => Instigator::default(),
             _ => self.instigator_of(&input).next(),
         };
         let TurnResult { handled, answer, outputs, trace } = match result {
@@ -650,25 +653,36 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_repeating_timer_is_its_players_for_a_few_firings_and_for_as_long_as_it_fails() {
-        let (from, id): (Address, _) = ("room/1".parse().unwrap(), TimerId(1));
-        let runtime = &mut RuntimeState::new(from.clone());
-        let instigator = Instigator::of(&Client { subject: "eve".into(), ..Client::default() });
-        let (stream, content) = (StreamId(1), Content::Tell(message(), Life::default()));
-        let letter = Letter {
-            from,
-            stream,
+    fn letter_of_eve() -> Input {
+        Input::Letter(Letter {
+            from: "room/1".parse().unwrap(),
+            stream: StreamId(1),
             seq: 1,
             acked: 0,
-            content,
-            instigator,
+            content: Content::Tell(message(), Life::default()),
+            instigator: Instigator::of(&Client { subject: "eve".into(), ..Client::default() }),
             salvaged_from: None,
             may_not_create: false,
-        };
+        })
+    }
+
+    #[test]
+    fn a_job_is_not_its_players() {
+        for (actor, player) in [("room/2", Some("eve")), ("decant.jobs/all", None)] {
+            let (runtime, id) = (&mut RuntimeState::new(actor.parse().unwrap()), TimerId(1));
+            let (after, message) = (Duration::ZERO, message());
+            let timer = Output::SetTimer { id, after, repeat: Repeat::CatchingUp(after), message };
+            run(runtime, letter_of_eve(), Ok(vec![timer]));
+            assert_eq!(runtime.instigator_of(&Input::Timer(id)).payer(), player, "at {actor}");
+        }
+    }
+
+    #[test]
+    fn a_repeating_timer_is_its_players_for_a_few_firings_and_for_as_long_as_it_fails() {
+        let (runtime, id) = (&mut RuntimeState::new("room/1".parse().unwrap()), TimerId(1));
         let (after, message) = (Duration::ZERO, message());
         let timer = Output::SetTimer { id, after, repeat: Repeat::CatchingUp(after), message };
-        run(runtime, Input::Letter(letter), Ok(vec![timer]));
+        run(runtime, letter_of_eve(), Ok(vec![timer]));
         for _ in 0..2 * INSTIGATED_STEPS {
             run(runtime, Input::Timer(id), Err(Failure::new(Code::Halted, "")));
         }
