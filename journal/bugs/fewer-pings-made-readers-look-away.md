@@ -28,6 +28,6 @@ Its tester, a model, found two new bugs within half an hour; again-clients-1 and
 - What a proxy used to take now stayed in the node's pool of output. When 60 clients paused for 8 s behind a broadcast of 600 KB, 14 were closed. On lines of 25 KB a second, 5 were. Before, none was.
 - The window capped far clients. We had reckoned with 256 KiB in a round trip. But a message just over 8 KiB has two pings, so it was 128 KiB, and a client that was offered 830 KB a second got 639, and fell behind without end.
 
-We had seen that held output stays in the pools, and wrongly took it for no worse than a slow reader without a proxy. A close is worse than a false absence, so the edge is as it was, and so is the leak of the count.
+We had seen that held output stays in the pools, and wrongly took it for no worse than a slow reader without a proxy. A close is worse than a false absence, so the edge is as it was. The leak of the count was [mended later](pings-grew-rare-for-good.md).
 
 **Untried.** To hold nothing, keep the wide gaps, and let a silence last as long as the gap before the next unanswered ping takes at some least rate. That closes nobody, and only reports a client late that drops out in a burst.

@@ -76,6 +76,8 @@ pub(crate) struct WebSocket {
     /// A message whose last fragment has not come.
     unfinished: Option<(Kind, BytesMut)>,
     pub(crate) unanswered_pings: u8,
+    /// The last ping's number.
+    last_ping: u8,
 }
 
 pub(crate) const NORMAL_CLOSURE: u16 = 1000;
@@ -134,10 +136,13 @@ impl WebSocket {
         }
     }
 
+    /// A client may answer only the last of several pings, so one that follows an unanswered one has its number.
     pub(crate) fn ping(&mut self) {
         if self.stage == Stage::Open {
+            self.last_ping = self.last_ping.wrapping_add(1);
+            let number: &[u8] = if self.unanswered_pings > 0 { &[self.last_ping] } else { &[] };
+            frame::put(&mut self.output, Opcode::Ping, number);
             self.unanswered_pings = self.unanswered_pings.saturating_add(1);
-            frame::put(&mut self.output, Opcode::Ping, &[]);
         }
     }
 
@@ -240,7 +245,10 @@ impl WebSocket {
         };
         let (kind, message) = match opcode {
             Opcode::Pong => {
-                self.unanswered_pings = self.unanswered_pings.saturating_sub(1);
+                self.unanswered_pings = match payload[..] {
+                    [number] => self.unanswered_pings.min(self.last_ping.wrapping_sub(number)),
+                    _ => self.unanswered_pings.saturating_sub(1),
+                };
                 return Ok(Step::Chatter);
             }
             Opcode::Ping => {

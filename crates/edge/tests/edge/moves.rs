@@ -258,6 +258,27 @@ fn a_door_whose_address_is_taken_says_so() {
     assert!(matches!(b.ask(DoorAction::Open), DoorEvent::Failed(why) if why.contains("in use")));
 }
 
+/// A pong for a closed socket would reset it, and a proxy would then drop what it has yet to pass on.
+#[test]
+fn a_listener_that_is_closed_after_a_move_reads_all_that_is_behind_earlier_pings() {
+    let limits = Limits { silence: Duration::from_secs(4000), ..Limits::default() };
+    let Some([a, b]) = two_hosts_with(limits, None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("expected a message") };
+    a.0.with(move |edge| {
+        edge.watch(connection, false);
+        (0..8).for_each(|_| edge.send(connection, Kind::Binary, &[7; 5000]));
+    });
+    let moved = a.move_socket(&b);
+    b.0.with(move |edge| edge.close(moved));
+    for _ in 0..8 {
+        assert_eq!(clients::read_data(&mut client).len(), 5000);
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    assert!(client.read().unwrap().is_close());
+}
+
 /// A client is pinged once in each silence, so a second ping would mean that it had begun anew.
 #[test]
 fn a_silence_goes_on_through_a_move() {

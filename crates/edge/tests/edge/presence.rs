@@ -3,13 +3,14 @@
 //! The tests tell the edge what time it is, and so need no quiet machine.
 
 use std::{
-    io::Read,
+    io::{self, Read, Write},
     thread,
     time::{Duration, Instant},
 };
 
 use decant_core::ids::ConnectionId;
 use decant_edge::{Edge, EdgeEvent, Kind, Limits};
+use tungstenite::{Message, WebSocket, protocol::Role};
 
 use crate::server::{Server, config};
 
@@ -157,6 +158,45 @@ fn a_watched_client_is_pinged_all_through_a_download() {
     });
     (0..29).for_each(|_| assert!(client.read().unwrap().is_ping()));
     assert!(client.read().unwrap() == text.into());
+}
+
+#[test]
+fn a_client_that_answers_only_the_last_of_several_pings_gets_no_fewer() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.watch(id, false));
+    for download in 0..12 {
+        server.with(move |edge| edge.send(id, Kind::Binary, &[7; 30 << 13]));
+        // Below the WebSocket, which would answer each.
+        let mut raw = WebSocket::from_raw_socket(Unanswering(client.get_mut()), Role::Client, None);
+        let mut pings = Vec::new();
+        while let Message::Ping(payload) = raw.read().unwrap() {
+            pings.push(payload);
+        }
+        assert!(pings.len() >= 29, "download {download} came with {} pings", pings.len());
+        client.send(Message::Pong(pings.pop().unwrap())).unwrap();
+        client.send("read".into()).unwrap();
+        assert_eq!(crate::clients::read_data(&mut client).len(), 4);
+    }
+}
+
+/// Drops all that is written to it.
+struct Unanswering<S>(S);
+
+impl<S: Read> Read for Unanswering<S> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.read(into)
+    }
+}
+
+impl<S> Write for Unanswering<S> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[test]

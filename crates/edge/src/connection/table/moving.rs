@@ -159,6 +159,7 @@ impl Table {
             );
             connection.unread = Unread::Bytes;
             connection.presence = Presence::restore(silence);
+            connection.pings_between = connection.stream.websocket.unanswered_pings;
             self.fill(id, connection, Instant::now())
         });
         if let Err(error) = woken {
