@@ -6,7 +6,6 @@ Testers, all models, saw or read each of these at 32def5af or just after. None h
 
 - With 30 unread answers of 3.6 MB on a node, its drain took 11 to 23 s, and its actors stood still for most of that.
 - One run with large views on overloaded cores had 34 false calls of `on_away`.
-- A stop of all nodes didn't end while one node lacked the store or etcd.
 - When three of five nodes came back after a stop, some actors waited.
 - A backup failed beside a dead node and a second fault.
 - The last drain under a cut between two nodes was refused for lack of room.
@@ -19,6 +18,10 @@ Testers, all models, saw or read each of these at 32def5af or just after. None h
 - A recovery that folds a log waits 10 s or more for each unreadable object.
 - A job's listing needs every owner's admin port, so a firewall may stop it as [a cut does](bugs/a-job-stands-still-across-a-cut.md).
 - A node that started without the store keeps an old note of the store's mark, and is in doubt if etcd goes out before the store is back.
+
+**Traced since, and no bug.** A stop of all nodes doesn't end while one node lacks the store or etcd. The [runbook](../docs/runbook/drains.md#patching-and-scaling) says to keep both up until all have exited.
+In four runs with four nodes, the stop waited for all 30 s of the fault, and ended within 2 s of its end. All exited with 0, and nothing was lost with empty disks.
+Status names the fault at that node, but the others' advice to add a node misleads.
 
 **What the last record of requests didn't check.** It had 616,731 turns in eleven runs, and none was lost, repeated or out of order. Its checker noticed 41 of 43 planted errors, and missed a rewind that wasn't told.
 It didn't cover B9 and B11 to B14 at their sizes, G8c with slow links or balancers, nor D2 to D6, D33 to D36, D43, D45, D57, D72 to D78, D80 to D82, D101, D102, D106, D111 and D120.
