@@ -16,7 +16,7 @@ use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, address};
-use crate::world::{Host, World};
+use crate::world::{Host, World, is_index};
 
 /// The target answers before it has the pointer, and the source after it has let go. Only the pin
 /// makes the source remember.
@@ -92,7 +92,7 @@ fn what_a_dead_node_got_from_another_is_not_deleted() {
     });
 }
 
-/// The recovery is stuck for as long as reads fail. Meanwhile another actor is uploaded again and
+/// The recovery is stuck for as long as reads fail. Meanwhile another actor changes again and
 /// again, and the collector's node is drained.
 #[test]
 fn the_store_levels_off_while_a_dead_node_awaits_its_recovery() {
@@ -117,6 +117,44 @@ fn the_store_levels_off_while_a_dead_node_awaits_its_recovery() {
                 world.run_for(SECOND / 10)?;
             }
             world.run_for(2 * A_ROUND)?;
+            let new = world.packs().iter().filter(|pack| !spared.contains(pack)).count();
+            ensure!(new <= 4, Garbage, "{new} packs are kept for one actor");
+            Ok(())
+        },
+    );
+}
+
+/// Where all reads fail, no upload is seen by a neighbour, so none follows. Here only the dead node's
+/// indexes can't be read, and the garbage keeps coming.
+#[test]
+fn the_store_levels_off_while_a_dead_node_awaits_its_index() {
+    tell_with(
+        |plan| plan.nodes = 6,
+        |world| {
+            let (collector, others) = world.collector_and_others()?;
+            world.place(SAVED, others[0])?;
+            world.put_to_bed(SAVED)?;
+            world.place(KEEPER, others[1])?;
+            let seat = world.sit_at(others[1], KEEPER)?;
+            world.run_for(A_ROUND)?;
+
+            let dead = world.node_on(others[0]).expect("it runs").to_string();
+            let keys = world.objects.stored.keys().filter(|it| is_index(it) && it.contains(&dead));
+            world.objects.unreadable = keys.cloned().collect();
+            world.power_off(others[0])?;
+            world.run_for(A_ROUND)?;
+            let (spared, mut uploaded) = (world.packs(), BTreeSet::new());
+            for turn in 0..40 {
+                if turn == 20 {
+                    world.drain(collector);
+                }
+                world.ask(seat, Deed::Resize(20_000))?;
+                world.run_for(SECOND / 10)?;
+                uploaded.extend(world.packs().into_iter().filter(|it| !spared.contains(it)));
+            }
+            world.run_for(2 * A_ROUND)?;
+            assert!(uploaded.len() > 8, "only {uploaded:?} were uploaded");
+            assert_eq!(world.owner(SAVED)?, others[0], "it has been recovered");
             let new = world.packs().iter().filter(|pack| !spared.contains(pack)).count();
             ensure!(new <= 4, Garbage, "{new} packs are kept for one actor");
             Ok(())
