@@ -9,10 +9,10 @@
 //!   on from that, a little slowly, until the wall time has caught up. So it never goes back.
 //!
 //! A step ahead thus reaches every node for good, and fires timers early. So once most clocks have agreed with the
-//! time, it is *settled*: it takes a large step only at an operator's word, and goes on by the monotonic clocks
+//! time, or all have been heard, it is *settled*: it takes a large step only at an operator's word, and goes on by the monotonic clocks
 //! until then. One clock alone settles nothing.
 //!
-//! Until then, as after a stop of all nodes, the time goes by most clocks of a *panel*, which is the whole cluster unless
+//! The first time, as after a stop of all nodes, goes by most clocks of a *panel*, which is the whole cluster unless
 //! that is large. A member of the panel whose neighbours call for a step asks the other members. Any other node asks
 //! one of them, and goes on from that one's time. All nodes use one panel, since among a thousand samples of their
 //! own one would be wrong. The clocks must also be most of the [`Electorate`], which has the machines that are down too.
@@ -221,9 +221,11 @@ impl Clock {
         lead(self.own.wall, self.own.instant) - self.wall_lead
     }
 
-    /// Whether the wall time is far from this machine's clock.
+    /// Whether the wall time is far from this machine's clock, or half of the clocks are far behind it.
     pub(crate) fn is_overruled(&self) -> bool {
+        let half = self.median.and_then(|it| it.half);
         self.own_error().unsigned_abs() > LARGE_STEP.as_micros()
+            || half.is_some_and(|it| self.own.wall > at(self.own.instant, it.most) + LARGE_STEP)
     }
 
     /// What an operator should know of the clocks.
@@ -315,8 +317,8 @@ impl Clock {
         of_neighbours: WallTime,
         of_panel: Option<WallTime>,
     ) {
-        // The earliest clock of a bare majority may be the only wrong one, and the time would leap later.
-        let is_early = self.time.is_none() && self.electorate.has_just_started(self.own.instant);
+        // The earliest clock of a bare majority may be the only wrong one.
+        let is_early = self.time.is_none() && self.electorate.may_yet_change(self.own.instant);
         let most = self.voters().min(CLOCK_PANEL) / 2 + 1;
         let of_panel =
             of_panel.filter(|it| !is_early || self.clocks_upto(*it, |it| it.least) >= most);
@@ -331,6 +333,8 @@ impl Clock {
         } else if may_step {
             (self.time, expected) = (self.time.max(of_panel), expected.max(of_panel));
         }
+        // What was only stored says nothing of how long all nodes were down, so it vouches for no clock.
+        let expected = expected.filter(|_| self.time.or(self.steady_time()).is_some());
         let is_near = |time: &WallTime| expected.is_some_and(|it| *time <= it + LARGE_STEP);
         self.large_step = match of_panel {
             _ if is_near(&of_neighbours) => None,
@@ -338,15 +342,21 @@ impl Clock {
             _ => Some(CalledFor::ByNeighbours),
         };
         self.time = self.time.max([of_neighbours].into_iter().chain(of_panel).find(is_near));
-        self.is_settled = self.is_settled || (of_panel.is_some() && self.has_reached_most_clocks());
+        // Most clocks never agree with the time of a tie, but turns run by it all the same.
+        let has_heard_all = self.time.is_some() && self.readings.len() >= self.asked().max(1);
+        self.is_settled |= of_panel.is_some() && (has_heard_all || self.has_reached_most_clocks());
     }
 
     /// One that is silent, and not yet declared dead, may be the last that has the settled time.
     fn awaits_a_member(&self) -> bool {
-        let asked = if self.is_small() { self.living() - 1 } else { self.panel.len() };
         !self.is_settled
-            && self.readings.len() < asked
+            && self.readings.len() < self.asked()
             && self.own.instant < self.jumped_at + ABSENT_CLOCKS_COUNT_FOR
+    }
+
+    /// How many others it asks for the time.
+    fn asked(&self) -> usize {
+        if self.is_small() { self.living() - 1 } else { self.panel.len() }
     }
 
     fn has_reached_most_clocks(&self) -> bool {
@@ -536,6 +546,26 @@ mod tests {
     fn a_new_node_has_no_time_until_a_majority_has_told_it() {
         assert!(!after_pongs(AHEAD, 4, &[AHEAD], 5 * SECOND).is_set());
         assert!(after_pongs(AHEAD, 4, &[AHEAD, NOON], 0).is_set());
+    }
+
+    /// Its first pong makes a tie, which goes to the earlier clock.
+    #[test]
+    fn a_stored_time_does_not_let_one_clock_that_is_behind_set_the_first_time() {
+        let mut clock = Clock::new(now(0, NOON));
+        clock.witness(WallTime(NOON - 60 * SECOND));
+        clock.follow_members(2, &[]);
+        for (peer, wall, time) in [(0, BEHIND, 0), (1, NOON, NOON)] {
+            clock.hear(NodeId(peer), of_a_new_node(wall), Instant(0));
+            assert_eq!((clock.begin_pass(clock.own).wall.0, clock.time().0), (NOON, time));
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_ahead_in_a_tie_may_not_set_the_clusters() {
+        let is_overruled =
+            |own, pongs: &[u64]| after_pongs(own, pongs.len(), pongs, 0).is_overruled();
+        assert!(is_overruled(AHEAD, &[NOON]) && is_overruled(AHEAD, &[NOON, AHEAD, NOON]));
+        assert!(!is_overruled(AHEAD, &[AHEAD, NOON]) && !is_overruled(AHEAD, &[]));
     }
 
     #[test]

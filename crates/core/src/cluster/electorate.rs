@@ -20,6 +20,9 @@ pub(crate) struct Electorate {
     seen_at: Instant,
     /// Until when the node has just started. That lasts while its cluster can't be founded.
     new_until: Instant,
+    /// The most clocks that it has heard at once, and until when more may follow the last of those.
+    most_heard: usize,
+    grows_until: Instant,
     was_founded: bool,
     replicas: usize,
 }
@@ -30,7 +33,14 @@ impl Electorate {
         let with_logs = view.members().filter(|it| !it.record.segments.is_empty());
         let names = BTreeSet::from_iter(with_logs.map(|it| &it.identity().name));
         let (new_until, was_founded) = (now + ABSENT_CLOCKS_COUNT_FOR, view.is_founded());
-        Self { recent: names.len(), seen_at: now, new_until, was_founded, replicas }
+        Self {
+            recent: names.len(),
+            seen_at: now,
+            new_until,
+            was_founded,
+            replicas,
+            ..Self::default()
+        }
     }
 
     pub(super) fn size(self, living: usize, now: Instant) -> usize {
@@ -44,8 +54,13 @@ impl Electorate {
         self.size(living, now).max(least)
     }
 
-    pub(super) fn has_just_started(self, now: Instant) -> bool {
+    fn has_just_started(self, now: Instant) -> bool {
         now < self.new_until
+    }
+
+    /// Whether more clocks may soon be heard, or the absent soon cease to count.
+    pub(super) fn may_yet_change(self, now: Instant) -> bool {
+        self.has_just_started(now) || now < self.grows_until
     }
 
     /// Until a node `knows_the_time`, the living may include all nodes of an earlier run, beside those that replace them.
@@ -61,6 +76,9 @@ impl Electorate {
             if !self.was_founded && !knows_the_time {
                 self.new_until = now + ABSENT_CLOCKS_COUNT_FOR;
             }
+        }
+        if self.was_founded && heard > self.most_heard {
+            (self.most_heard, self.grows_until) = (heard, now + ABSENT_CLOCKS_COUNT_FOR);
         }
         if knows_the_time && living == self.size(living, now) {
             (self.recent, self.seen_at) = (living, now);

@@ -925,6 +925,63 @@ fn nor_do_they_as_the_first_of_a_new_cluster() {
     }
 }
 
+/// All `nodes` are down for a minute, and the first few start again. Each has a clock that is off by so many hours, and
+/// starts so many seconds after the one before. The story goes on once the first knows the time.
+fn tell_after_a_stop(nodes: usize, starts: &[(i64, u64)], then: impl Fn(&mut World) -> Verdict) {
+    for seed in seeds() {
+        let world = &mut World::new(Plan { nodes, ..plan(seed) }, Trace::Story);
+        let story = |world: &mut World| {
+            world.found()?;
+            world.run_for(15 * SECOND)?;
+            (0..nodes).try_for_each(|host| world.stop(host, Death::Killed))?;
+            world.run_for(60 * SECOND)?;
+            for (host, (hours, seconds)) in starts.iter().enumerate() {
+                world.run_for((seconds + seed % 3) * SECOND)?;
+                world.machines[host].wall_offset = hours * 3600 * SECOND as i64;
+                world.start(host);
+            }
+            world.wait_until("turns don't run", |world| {
+                Ok(world.status(0)?.time.is_none().then(String::new))
+            })?;
+            then(world)
+        };
+        story(world).unwrap_or_else(|violation| panic!("seed {seed}, {starts:?}: {violation:?}"));
+    }
+}
+
+#[test]
+fn one_clock_that_is_behind_sets_no_time_however_long_the_nodes_ran_or_have_waited() {
+    for (nodes, alone_for) in [(3, 0), (5, 0), (3, 30), (5, 30)] {
+        tell_after_a_stop(nodes, &[(0, 0), (-1, alone_for), (0, 0)], |world| {
+            let status = world.status(0)?;
+            let behind = status.wall_time.since(status.time.expect("it is known"));
+            ensure!(behind < Duration::from_secs(1), Timers, "the time is {behind:?} behind");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_time_that_a_tie_of_clocks_has_given_takes_no_step_when_a_node_comes_or_goes() {
+    let expect_no_early_timer = |world: &mut World, change: fn(&mut World) -> Verdict| {
+        let seat = world.sit_at(0, SAVED)?;
+        world.ask(seat, Deed::Timer { ms: 30_000, repeats: false })?;
+        change(world)?;
+        world.run_for(29 * SECOND)?;
+        ensure!(!world.has_run(is_timer), Timers, "it fired early");
+        world.until("the timer", |world| world.has_run(is_timer))
+    };
+    tell_after_a_stop(3, &[(0, 0), (-1, 0)], |world| {
+        expect_no_early_timer(world, |world| {
+            world.start(2);
+            Ok(())
+        })
+    });
+    tell_after_a_stop(4, &[(0, 0), (0, 0), (1, 0), (1, 0)], |world| {
+        expect_no_early_timer(world, |world| world.stop(1, Death::Killed))
+    });
+}
+
 #[test]
 fn one_clock_of_three_that_is_behind_at_a_start_makes_no_timer_early() {
     for is_founded in [false, true] {
