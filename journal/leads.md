@@ -1,6 +1,6 @@
 # Leads that nobody has traced
 
-Testers, all models, saw or read each of these at 32def5af or just after. None has been repeated with a control, so none is among the known issues. Each may be a documented limit, or a tester's own rig.
+Testers, all models, saw or read each of these at 32def5af or 04618f2a. None has been repeated with a control, so none is among the known issues. Each may be a documented limit, or a tester's own rig.
 
 **Seen.**
 
@@ -12,11 +12,15 @@ Testers, all models, saw or read each of these at 32def5af or just after. None h
 - A restarted node wasn't active after 40 s, while etcd's answers took 880 ms.
 - A large step by `set-clock` gives the calls that are under way a 504.
 - A room where 12,000 players who had gone had each left a timer took 78% of a core for a tick of 16 ms.
+- At 6% loss and 300 ms of delay, drains raised false absences: 29 in 310 s, against 4 in 180 s without.
+- A call whose caller half-closes its socket got no response, and didn't run.
+- After a cut of 135 s between two zones, one message waited 6.8 s and five changes of presence were late. The machine was starved then.
 
 **Only read.**
 
+- A log prefers a quick replica to one in another zone, so it may have two in one zone for a while.
+- A deletion that expires during its last call leaves that call running.
 - A recovery that folds a log waits 10 s or more for each unreadable object.
-- A job's listing needs every owner's admin port, so a firewall may stop it as [a cut does](bugs/a-job-stands-still-across-a-cut.md).
 - A node that started without the store keeps an old note of the store's mark, and is in doubt if etcd goes out before the store is back.
 
 **Traced since, and no bug.** A stop of all nodes doesn't end while one node lacks the store or etcd. The [runbook](../docs/runbook/drains.md#patching-and-scaling) says to keep both up until all have exited.

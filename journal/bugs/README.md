@@ -3,6 +3,7 @@
 Each entry says how the bug showed, what caused it, how it was mended, which test shows it and what the fix costs. What is left of a bug is in
 its entry, and among the [known issues](../../docs/known-issues.md).
 
+- [A C# client with TLS lost its connection with no fault](monos-pong-met-a-send.md)
 - [A JSON client that sent a map back turned its key `None` into `Some("null")`](a-key-came-back-as-a-text.md)
 - [A JSON mirror took new bytes for a list of steps](a-json-mirror-took-bytes-for-steps.md)
 - [A Rust mirror never went on after a view that its type couldn't hold](a-rust-mirror-never-asked-again.md)
@@ -16,6 +17,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A backup warned of only ten halted actors for each node](a-backup-hid-halted-actors.md)
 - [A backup went into a folder that had other things](a-backup-went-among-other-things.md)
 - [A bar held only once the directory had it](bars-waited-for-the-directory.md)
+- [A bar on the player who had started a job failed it at other actors](a-players-bar-failed-a-job.md)
 - [A barred player could stop the clock of each room that it opened](a-barred-player-stopped-new-clocks.md)
 - [A blanking's late upload undid an operator's repair](a-late-blanking-undid-a-repair.md)
 - [A bucket that was swapped for a copy was used for 30 s](a-swapped-bucket-was-used.md)
@@ -24,6 +26,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A call that had run got 429](a-call-that-had-run-got-429.md)
 - [A call that never ran used up its key](a-call-that-never-ran-used-up-its-key.md)
 - [A call's response was cut off](a-calls-response-was-cut-off.md)
+- [A cancel said that nobody had the job's message](a-cancel-said-that-nobody-had-the-job.md)
 - [A catch-all variant hid a lost field](another-variant-answered-a-trial.md)
 - [A chain of large links overflowed the stack](large-links.md)
 - [A changed handler replayed the turns of the old one](a-changed-handler-replayed-old-turns.md)
@@ -38,6 +41,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A client that had gone stayed present for up to a minute](the-end-of-a-connection-went-unheard.md)
 - [A client that heard pushes stayed on a stalled path](a-client-that-heard-pushes-stayed-on-a-stalled-path.md)
 - [A client that read everything was closed as too slow for a burst of asks](a-burst-of-asks-was-too-slow.md)
+- [A client that read little for 90 s was reset](an-unread-client-was-reset.md)
 - [A client that timed its reading was never to blame](timed-reading-earned-excuses.md)
 - [A client was closed as too slow after a slow handover](closed-after-a-slow-handover.md)
 - [A client was closed as too slow in a slow handover](closed-in-a-slow-handover.md)
@@ -52,7 +56,9 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A cloned machine evicted the running node](clone-takes-the-name.md)
 - [A close gave up on a backlog that was running](a-close-gave-up-on-a-backlog.md)
 - [A closed session could miss the last broadcast of a key](last-keyed-broadcast.md)
+- [A cluster that didn't know the time was called settled](a-cluster-without-the-time-was-settled.md)
 - [A cluster's own build couldn't restore a backup that was taken beside a canary](a-canary-raised-a-backups-version.md)
+- [A connection without a hello made a short drain late](a-stranger-made-a-short-drain-late.md)
 - [A coordinator with an old view called a recovered log lost](a-stale-coordinator-called-a-log-lost.md)
 - [A copy of a data folder took the bookmark of its running original, and was later trusted](a-copy-took-its-originals-bookmark.md)
 - [A copy of a join waited in the mailbox until its actor had forgotten the first](a-join-waited-in-the-mailbox-until-it-was-forgotten.md)
@@ -88,6 +94,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A draining node reset a login that had just connected](a-closing-entrance-reset-a-login.md)
 - [A few accounts held up every large message on a node](stalled-uploads.md)
 - [A firewall that blocked only the tunnel shut players out](a-blocked-tunnel-shut-players-out.md)
+- [A first time was taken from one clock or a tie, and leapt later](a-first-time-leapt-later.md)
 - [A flood on the admin port failed health checks, and cut the node from the directory](flood-on-the-admin-port.md)
 - [A forwarder exited as safe while nobody else carried the address](a-holder-left-the-address-to-nobody.md)
 - [A forwarder that had no nodes took the address from a living cluster](a-forwarder-without-nodes-took-the-address.md)
@@ -100,7 +107,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A handover looked like a drop once its drain was cancelled](cancelled-handover-looked-like-a-drop.md)
 - [A handover went back to an older token, and stayed there](a-handover-went-back-to-an-older-token.md)
 - [A hello that waited for a provider's key was lost if its socket moved](hello-lost-in-a-move.md)
-- [A job stands still while two nodes have lost only each other](a-job-stands-still-across-a-cut.md)
+- [A job stood still while two nodes had lost only each other](a-job-stands-still-across-a-cut.md)
 - [A job that was to begin now skipped its first run](a-job-skipped-its-first-run.md)
 - [A job's first run lost its offset, and an import took 13 for a year](a-jobs-time-lost-its-offset.md)
 - [A join that had been admitted was reported as denied](an-admitted-join-was-denied.md)
@@ -124,6 +131,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A letter that waited for room was refunded to the next life](a-waiting-letter-reached-the-next-life.md)
 - [A library fetched no new token when its resume was denied](no-new-token-after-a-denied-hello.md)
 - [A library resumed late if it asked a node that lacked the directory](late-resume.md)
+- [A library that read a burst on many channels was taken for away](bursts-on-many-channels-looked-like-absence.md)
 - [A line that was cut inside an emoji closed a plain client's connection](a-cut-emoji-closed-a-connection.md)
 - [A link broke if its receiver left it unread for 2 s](an-unread-link-broke.md)
 - [A list that wasn't read came back in its default's order](an-unread-list-lost-its-order.md)
@@ -140,6 +148,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A mob that hung several handlers stalled everybody](a-mob-stalled-all-workers.md)
 - [A move and a short gap looked like a drop](a-move-and-a-short-gap-looked-like-a-drop.md)
 - [A move closed clients that had read everything, and reported quiet ones as away](restored-sessions.md)
+- [A move puts off the absence of a client that was getting much](a-move-puts-off-a-busy-clients-absence.md)
 - [A move ran a long turn on two nodes at once](turn-given-up.md)
 - [A move repeated quick effects](a-move-repeated-effects.md)
 - [A move that was undone lost an effect's result, and a death didn't end the wait for one](an-undone-move-lost-an-effects-result.md)
@@ -199,7 +208,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A proxy hid a plain client's download](a-proxy-hid-a-plain-clients-download.md)
 - [A real-time actor was rewound for ever by an effect's result](a-slow-result-rewound-for-ever.md)
 - [A rebuilt or restored directory could be an old one](an-old-directory-passed-for-the-newest.md)
-- [A recovery falls to a node that is cut off](a-recovery-fell-to-a-node-that-was-cut-off.md)
+- [A recovery fell to a node that was cut off](a-recovery-fell-to-a-node-that-was-cut-off.md)
 - [A recovery gave actors to a node that had just lost the object store](recovery-to-a-node-without-the-store.md)
 - [A recovery held a whole log in memory, and ended every node in turn](a-recovery-held-a-whole-log.md)
 - [A recovery ignored the one sound replica](last-replica-is-ignored.md)
@@ -220,7 +229,9 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A restore hid parked inputs, and an order for all stopped early](a-restore-hid-parked-inputs.md)
 - [A restore kept one bad read of a sound backup](bad-read-in-a-restore.md)
 - [A restore reset its actor for a minute, and then said "refused"](a-restore-reset-its-actor-for-a-minute.md)
+- [A restore that had worked was called refused](a-restore-that-had-worked-was-called-refused.md)
 - [A restore that was begun anew restored the first backup](restore-from-another-backup.md)
+- [A restored sleeper made the cluster's clock leap](a-restored-sleeper-made-the-clock-leap.md)
 - [A resume gave another state than was shown](a-resume-gave-another-state-than-was-shown.md)
 - [A resume with an expired token ended the session, or took 45 s](a-spare-on-trial-ended-the-session.md)
 - [A resume with false numbers stopped everybody's large messages](false-numbers-in-a-resume.md)
@@ -260,6 +271,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A spare element of a retired list hid another's loss](a-spare-element-hid-a-loss.md)
 - [A stalled proxy kept a client, or had its join admitted again](a-stalled-proxy-kept-a-connection.md)
 - [A starved node couldn't make its links again, and was declared dead](a-starved-node-could-not-link-again.md)
+- [A starved node drops the packets of a moving door](a-starved-door-drops-packets.md)
 - [A starved node kept its doors, and took idle targets for silent](a-starved-node-kept-its-doors.md)
 - [A starved node took detours, and drowned in mail that was sent again](a-starved-node-took-detours.md)
 - [A state was acknowledged, and then the same build couldn't load it](a-build-refused-its-own-state.md)
@@ -279,6 +291,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A token that the door had refused ended the session in the next drain](refused-token-ended-the-session.md)
 - [A token whose `exp` had a fraction was refused](an-expiry-with-a-fraction.md)
 - [A token's claims reached an actor that it didn't cover](claims-reached-an-actor-beyond-their-token.md)
+- [A try ran after its repeat had got 404](a-try-ran-after-its-repeat-had-failed.md)
 - [A turn that was killed for its memory ended each node that ran it](killed-for-memory.md)
 - [A view showed a migrated state that was never saved](a-view-showed-a-state-that-was-never-saved.md)
 - [A writer without the directory was offered replicas only if two other nodes were active](a-writer-without-the-directory-was-offered-too-little.md)
@@ -343,11 +356,13 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An operator was shown turns that a crash took back](unsaved-turns-were-shown.md)
 - [An order about parked letters was forgotten in a crash](an-order-about-parked-letters-was-forgotten.md)
 - [An order came after its command had ended](an-order-came-after-its-command-had-ended.md)
+- [An order outlives its command if all machines pause](an-order-outlives-a-pause-of-all-machines.md)
 - [An order to interrupt a shard was lost with its node](interruption-is-lost.md)
 - [An order to retry parked letters was forgotten, or ran more than it named](an-order-to-retry-was-forgotten.md)
 - [An untagged variant came back as an earlier one that looks the same](untagged-variants-that-look-alike.md)
 - [An upgrade stranded data that only 0.1.0 could finish](an-upgrade-stranded-the-old-release.md)
 - [An upload that was damaged on its way was taken as saved](damaged-upload.md)
+- [Answers that later turns gave escaped a player's rate](late-answers-escaped-the-rate.md)
 - [Answers that waited for room piled up, and halted their actor](waiting-answers-piled-up.md)
 - [Answers to calls were cut off behind their 200](a-calls-answer-was-priced-as-binary.md)
 - [Any unusable file blocked the revocation of a leaked key](revocation-blocked-by-other-files.md)
@@ -416,6 +431,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Letters waited for an actor that had gone on](letters-waited-for-an-actor-that-had-gone-on.md)
 - [Mail between two nodes that had lost only each other waited for ever](two-nodes-cut.md)
 - [Mail for a node that had died long ago kept a roll from beginning](mail-for-a-forgotten-node.md)
+- [Many deletions at once skipped `on_delete`](many-deletions-skipped-their-last-turns.md)
 - [Many recoveries at once starved their own cluster](recoveries-starved-their-cluster.md)
 - [Mirrors merged and dropped rows once a map's key had gained a field](a-mirror-merged-rows-after-a-release.md)
 - [Mirrors stayed stale after their quarantine was lifted](mirrors-stayed-stale-after-a-lift.md)
@@ -460,6 +476,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [One player's name broke every TypeScript client in the room](a-name-that-broke-typescript.md)
 - [One player's timers filled a node by way of many actors](timers-spread-over-actors.md)
 - [One player's timers filled a node, and its parked inputs stopped others](timers-filled-a-node.md)
+- [One silent name server still took the bucket away for good](a-silent-name-server-took-the-store.md)
 - [One slow actor used up the room for all letters](one-slow-actor-used-up-the-room-for-letters.md)
 - [One stall made the libraries slow to leave a node that died in the next 30 s](a-stall-slowed-the-next-failover.md)
 - [One stray member of etcd took the directory from all nodes](a-stray-member-took-the-directory.md)
@@ -470,10 +487,12 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Other mail on a link could stop a room for good](other-mail-stopped-a-room.md)
 - [Parked timers and results ended with their actor](failed-timers-ended-with-their-actor.md)
 - [Passing on a deep `Opaque` ended a C# client's session](a-deep-opaque-ended-a-session.md)
+- [Pings grew rare for good if a client answered only the last of several](pings-grew-rare-for-good.md)
 - [Plain clients held a drain up once their door's target had filled up](a-doors-target-filled-up.md)
 - [Plain clients were closed for being behind with their view](plain-spectators-were-closed.md)
 - [Players stayed present after their door's target had died](players-stayed-present-after-their-doors-target-died.md)
 - [Players who read at once lost their channels because their node was slow](closed-for-a-slow-node.md)
+- [Process 1 lost a SIGTERM that came before the game had started its node](a-sigterm-before-main-was-lost.md)
 - [Quarantines took the event loop time by the square of their number](quarantines-took-quadratic-time.md)
 - [Queuing the news of many absences took quadratic time](news-of-many-absences-took-long.md)
 - [Quick nodes left a stop before a slow one had saved](quick-nodes-left-a-stop-early.md)
@@ -488,6 +507,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Rust's `flush` named only the last tell that had failed](only-the-last-failed-tell-was-named.md)
 - [SIGTERM ended a node whose disk had refused to read its replicas](an-unread-disk-passed-for-empty.md)
 - [SIGTERM exited with 0 before a node had joined](sigterm-before-joining.md)
+- [Shards didn't even out while two nodes had lost each other](shards-stayed-uneven-across-a-cut.md)
 - [Slow objects stayed unreadable beside quick ones](quick-answers-took-the-patience-from-slow-ones.md)
 - [Small objects were merged for ever](merged-for-ever.md)
 - [Small states were replayed, and ran all of replay's risks for nothing](small-states-were-replayed.md)
