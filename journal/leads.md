@@ -19,6 +19,8 @@ Testers, all models, saw or read each of these at 32def5af or 04618f2a. None has
 **Only read.**
 
 - A log prefers a quick replica to one in another zone, so it may have two in one zone for a while.
+- An offer that was stuck on a cut link, and arrives after a later one that took a detour, makes its target forget that it has renounced the later. A source that has missed that and lacks etcd would stay fenced.
+- The C# handshake drops what comes right behind the response's head. No door sends anything so early.
 - A deletion that expires during its last call leaves that call running.
 - A recovery that folds a log waits 10 s or more for each unreadable object.
 - A node that started without the store keeps an old note of the store's mark, and is in doubt if etcd goes out before the store is back.

@@ -6,6 +6,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A C# client with TLS lost its connection with no fault](monos-pong-met-a-send.md)
 - [A JSON client that sent a map back turned its key `None` into `Some("null")`](a-key-came-back-as-a-text.md)
 - [A JSON mirror took new bytes for a list of steps](a-json-mirror-took-bytes-for-steps.md)
+- [A Mono game crashed as it exited after closing its client](a-mono-game-crashed-as-it-exited.md)
 - [A Rust mirror never went on after a view that its type couldn't hold](a-rust-mirror-never-asked-again.md)
 - [A Rust mirror stayed stale if its view came back unchanged](a-rust-mirror-stayed-stale.md)
 - [A `Blob` in a view froze TypeScript and C# clients](a-blob-froze-its-mirrors.md)

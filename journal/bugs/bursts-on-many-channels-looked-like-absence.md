@@ -18,4 +18,4 @@ Pings from the node between the output [harmed clients before](pings-between-out
 
 **The cost.** At most one more ping and pong a second, for a client that reads over 8 KiB and sends nothing.
 
-**What is left.** The libraries of 9b4b1d2f lack the rule, and so does a C# game's own `ISocket` while it doesn't poll. On a line of under about 2 KB a second, 8 KiB are themselves an absence.
+**What is left.** The libraries of 9b4b1d2f lack the rule, and so does a C# game's own `ISocket` while it doesn't poll. On a line of under about 3 KB a second, 8 KiB are themselves an absence: a tester, a model, saw it for 5 of 9 clients at 2,400 bytes a second, 1 of 6 at 3,000, and none of 9 at 4,000.

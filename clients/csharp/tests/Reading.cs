@@ -42,6 +42,12 @@ namespace Decant.Tests
             Expect(door, new byte[] { 0x82, 0xff, 0, 0, 0, 0, 0, 1, 0, 0 }, messages[2]);
         });
 
+        public static void TheWriterOfADisposedSocketEndsWithoutATimer() => Play((socket, door) =>
+        {
+            socket.Dispose();
+            Check.That(SpinWait.SpinUntil(() => socket.Write(new Framing(door)).IsCompleted, PatienceMs), "it waits");
+        });
+
         static void Play(Action<NetSocket, Stream> story)
         {
             var listener = new TcpListener(IPAddress.Loopback, 0);

@@ -109,7 +109,7 @@ namespace Decant.Sockets
             new FrameWriter().Write(new[] { new ClientFrame.Ping() }, Send);
         }
 
-        async Task Write(Framing socket)
+        internal async Task Write(Framing socket)
         {
             try
             {
@@ -122,6 +122,8 @@ namespace Decant.Sockets
             }
             catch (Exception error)
             {
+                // The game may be exiting, and Mono can crash if its first timer starts then.
+                if (disposed.IsCancellationRequested) return;
                 // The reader may not meet this break. If it does, it first reads the door's last words.
                 await Task.Delay(TimeForLastWords);
                 problem = problem ?? error.GetBaseException().Message;
