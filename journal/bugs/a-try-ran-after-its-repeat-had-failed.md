@@ -15,6 +15,11 @@ in which a caller's own next try would be refused. And it misses a request that 
 
 **The tests.** `a_try_does_not_run_once_a_later_one_was_told_that_its_call_has_failed`, `a_failure_overtakes_only_the_earlier_tries_of_its_key` and `a_failure_is_not_final_after_a_try_that_no_node_has_ended`. The simulator has no desks.
 
+**A second way in.** The tester of this fix, a model, paused a door for a second while whole tries and their callers' FINs came (desks-1). With bodies of 40 KB, 8 of 77 to 20 of 86 tries ran after their 404.
+We had taken it that a door knows of a hang-up before its desk answers. But the edge reported one only when a read returned nothing, and a long body takes several passes to read.
+The kernel had told it at once. So the edge now delivers no call of a connection that it knows to have ended. `a_call_is_not_delivered_if_its_caller_has_hung_up_before_it_is_read` shows it.
+A caller that closes only its sending side never got an actor's answer. Now it may not get the door's own refusal either.
+
 **What is left.** A proxy may hold a whole try, and deliver it on a connection that stays open. Its bytes and their times are then those of a caller who tries again after the 404, and that must succeed. So no node can mend it.
 `known_issue_a_try_that_a_proxy_has_held_does_not_run_after_a_failure` shows it. A failure that the door gives itself, as for an expired token, never reaches the desk, and speaks only for its own request.
 

@@ -483,6 +483,30 @@ fn a_call_that_is_refused_by_its_head_can_send_its_body_and_read_why() {
 }
 
 #[test]
+fn a_call_is_not_delivered_if_its_caller_has_hung_up_before_it_is_read() {
+    let server = Server::start(EdgeConfig { tls: None, ..config(Limits::default()) });
+    for hangs_up in [true, false] {
+        let mut caller = clients::dial(server.address);
+        // The edge stands still meanwhile, as that of a paused node does.
+        let mut caller = server.with(move |_| {
+            caller.write_all(b"POST /v1/call/room/7/look HTTP/1.1\r\n\r\n").unwrap();
+            if hangs_up {
+                caller.shutdown(Shutdown::Write).unwrap();
+            }
+            thread::sleep(Duration::from_millis(100));
+            caller
+        });
+        if hangs_up {
+            assert_eq!(caller.read_to_end(&mut Vec::new()).unwrap(), 0);
+            let is_call = |it| matches!(it, EdgeEvent::Message { .. });
+            assert!(!server.events.try_iter().any(is_call), "the call was delivered");
+        } else {
+            while !matches!(server.next(), EdgeEvent::Message { kind: Kind::Http, .. }) {}
+        }
+    }
+}
+
+#[test]
 fn a_caller_whose_window_stays_closed_for_seconds_is_not_silent() {
     let server =
         Server::start(config(Limits { silence: Duration::from_millis(200), ..Limits::default() }));
