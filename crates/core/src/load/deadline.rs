@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::Work;
 use crate::api::tuning::Tuning;
-use crate::api::tuning::drains::LONGEST_LAST_CALL;
+use crate::api::tuning::drains::{LONGEST_LAST_CALL, TICKS_OF_THE_LAST_CALL};
+use crate::api::tuning::liveness::TICK;
 use crate::time::Instant;
 
 #[derive(Debug, Clone, Copy)]
@@ -89,7 +90,16 @@ impl Deadline {
 
     /// Whether the clients that are still here must be closed now.
     pub(crate) fn is_last_call(&self, now: Instant) -> bool {
-        self.time_left(now).is_some_and(|left| left <= LONGEST_LAST_CALL.min(self.within / 8))
+        self.time_left(now).is_some_and(|left| left <= self.last_call())
+    }
+
+    /// Over how many ticks they are closed. Half of the last call is kept for what follows.
+    pub(crate) fn ticks_for_closing(&self) -> u64 {
+        ((self.last_call() / 2).div_duration_f64(TICK) as u64).clamp(1, TICKS_OF_THE_LAST_CALL)
+    }
+
+    fn last_call(&self) -> Duration {
+        LONGEST_LAST_CALL.min(self.within / 8)
     }
 
     /// Whether work that has gone on for `elapsed` won't end in time at its pace so far.
@@ -122,6 +132,13 @@ mod tests {
         let time = |work, now| deadline.time_for(TUNING, work, at(now)).map(|it| it.as_secs());
         assert_eq!([time(Work::Bytes, 0), time(Work::Clients, 0)], [Some(50), Some(60)]);
         assert_eq!([60, 92, 100].map(|now| time(Work::Bytes, now)), [Some(10), Some(2), None]);
+    }
+
+    #[test]
+    fn a_short_last_call_closes_the_clients_in_fewer_ticks() {
+        let ticks =
+            |seconds| Deadline::firm(Duration::from_secs(seconds), at(0)).ticks_for_closing();
+        assert_eq!([0, 2, 3, 4, 5, 7, 90].map(ticks), [1, 1, 1, 2, 3, 4, 4]);
     }
 
     #[test]

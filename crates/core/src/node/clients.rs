@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use super::Node;
 use crate::api::client::ClientEvent;
-use crate::api::tuning::drains::TICKS_OF_THE_LAST_CALL;
 use crate::api::warning::Warning;
 use crate::ids::ConnectionId;
 use crate::lending::Assistant;
@@ -124,8 +123,8 @@ impl Node {
     fn close_clients(&mut self) {
         let at_start = self.placement.drain.connections_at_start();
         let (subjects, why) = if self.is_last_call() {
-            let most =
-                at_start.max(self.gateway.connection_count()).div_ceil(TICKS_OF_THE_LAST_CALL);
+            let ticks = self.cx.drain_deadline.map_or(1, |it| it.ticks_for_closing());
+            let most = at_start.max(self.gateway.connection_count()).div_ceil(ticks);
             (
                 self.gateway.recall(&mut self.cx).cut_any(&mut self.cx, most as usize),
                 "had not left by the deadline",

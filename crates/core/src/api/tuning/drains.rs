@@ -35,7 +35,7 @@ variable! {
 /// The last clients are closed an eighth of the drain's time before its end, and no sooner than
 /// this.
 pub(crate) const LONGEST_LAST_CALL: Duration = secs(5);
-/// The last clients are closed over this many ticks, so that they don't all come back at once.
+/// The last clients are closed over up to this many ticks, so that they don't all come back at once.
 pub(crate) const TICKS_OF_THE_LAST_CALL: u64 = 4;
 /// If more than this part of a drain's clients is silent, the fault is likelier on the way to them.
 pub(crate) const MOST_VANISHED: u64 = 10;
