@@ -41,6 +41,7 @@ mod files;
 mod findings;
 mod forwarder;
 mod health;
+mod http;
 mod inbox;
 mod listing;
 mod logging;

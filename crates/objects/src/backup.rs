@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::backend::{self, Backend};
 use crate::requests::{self, Service};
-use crate::{Error, Objects, Options, marker::MARKERS};
+use crate::{Error, Names, Objects, Options, marker::MARKERS};
 
 const MANIFEST: &str = "manifest.json";
 /// Where each attempt's own manifest is, within the home.
@@ -262,11 +262,14 @@ async fn get<T: Send + 'static>(
 async fn patiently<T, F: Future<Output = Result<T, Error>>>(
     call: impl Fn() -> F,
 ) -> Result<T, Error> {
-    for _ in 1..TRIES {
+    let mut tries = 1;
+    while tries < TRIES {
         match call().await {
             Err(Error::Unreachable(_)) => sleep(PAUSE).await,
             result => return result,
         }
+        // A try counts only once the store's address is known.
+        tries += u32::from(!Names::of_process().awaits_first_lookup());
     }
     call().await
 }

@@ -1,4 +1,4 @@
-//! Looks up the addresses of a bucket's servers.
+//! Looks up the addresses of a bucket's servers, and of others that are asked over HTTP.
 //!
 //! The library has 5 s to connect, and a lookup needs more than that if a name server is silent. A longer limit would keep
 //! requests waiting on a dead address. So a late lookup runs on, and the last one's addresses stand in for it.
@@ -7,7 +7,7 @@ use std::{
     collections::HashMap,
     hash::{BuildHasher, RandomState},
     net::{IpAddr, ToSocketAddrs},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
@@ -22,14 +22,22 @@ const LOOKUP_IS_LATE: Duration = PATIENCE.checked_div(3).unwrap();
 type Found = Result<Vec<IpAddr>, DnsError>;
 
 /// What the last lookup of each name has found.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Names(Arc<Mutex<HashMap<String, Vec<IpAddr>>>>);
+#[derive(Debug, Clone)]
+pub struct Names(Arc<Mutex<HashMap<String, Last>>>);
+
+#[derive(Debug, Clone, PartialEq)]
+enum Last {
+    /// The name's first lookup has yet to end.
+    Awaited,
+    Found(Vec<IpAddr>),
+    Failed,
+}
 
 impl DnsResolver for Names {
     fn resolve(&self, host: &str) -> DnsFuture {
         let (names, host) = (self.clone(), host.to_owned());
         Box::pin(async move {
-            let mut addresses = names.find(&host, look_up(host.clone())).await?;
+            let mut addresses = names.addresses_of(&host).await?;
             // In a random order, so that connections spread over the servers.
             let order = RandomState::new();
             addresses.sort_by_key(|address| order.hash_one(address));
@@ -39,11 +47,28 @@ impl DnsResolver for Names {
 }
 
 impl Names {
+    /// All clients share what is known, since some last for only one request.
+    pub fn of_process() -> Self {
+        static NAMES: LazyLock<Names> = LazyLock::new(|| Names(Arc::default()));
+        NAMES.clone()
+    }
+
+    /// Looks a name up. If that is late, gives what the last lookup has found.
+    pub async fn addresses_of(&self, host: &str) -> Found {
+        self.find(host, look_up(host.to_owned())).await
+    }
+
+    /// Whether some name's first lookup is under way, so that its server can't have been asked yet.
+    pub fn awaits_first_lookup(&self) -> bool {
+        self.last().values().any(|last| *last == Last::Awaited)
+    }
+
     async fn find(
         &self,
         host: &str,
         lookup: impl Future<Output = Found> + Send + 'static,
     ) -> Found {
+        self.last().entry(host.to_owned()).or_insert(Last::Awaited);
         // In a task of its own, since the caller may give up first.
         let mut task = tokio::spawn(self.clone().note(host.to_owned(), lookup));
         if let Ok(ended) = timeout(LOOKUP_IS_LATE, &mut task).await {
@@ -51,21 +76,19 @@ impl Names {
         }
         let last = self.last().get(host).cloned();
         match last {
-            Some(addresses) => Ok(addresses),
-            None => task.await?,
+            Some(Last::Found(addresses)) => Ok(addresses),
+            Some(Last::Awaited | Last::Failed) | None => task.await?,
         }
     }
 
     async fn note(self, host: String, lookup: impl Future<Output = Found>) -> Found {
         let found = lookup.await;
-        match &found {
-            Ok(addresses) => self.last().insert(host, addresses.clone()),
-            Err(_) => self.last().remove(&host),
-        };
+        let last = found.as_ref().map_or(Last::Failed, |addresses| Last::Found(addresses.clone()));
+        self.last().insert(host, last);
         found
     }
 
-    fn last(&self) -> MutexGuard<'_, HashMap<String, Vec<IpAddr>>> {
+    fn last(&self) -> MutexGuard<'_, HashMap<String, Last>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -95,7 +118,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lookup_that_is_too_late_for_its_connection_serves_the_next() {
-        let names = Names::default();
+        let names = Names(Arc::default());
         assert_eq!(connect(&names, 5010, Some(1)).await, None);
         assert_eq!(connect(&names, 5010, Some(2)).await, Some(1));
         assert_eq!(connect(&names, 5010, Some(2)).await, Some(2));
@@ -103,10 +126,23 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn no_address_stands_in_for_a_prompt_lookup_or_outlives_a_failed_one() {
-        let names = Names::default();
+        let names = Names(Arc::default());
         assert_eq!(connect(&names, 2000, Some(1)).await, Some(1));
         assert_eq!(connect(&names, 10, Some(2)).await, Some(2));
         assert_eq!(connect(&names, 10, None).await, None);
         assert_eq!(connect(&names, 5010, Some(3)).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_first_lookup_is_awaited_even_if_it_fails() {
+        let names = Names(Arc::default());
+        for is_first in [true, false] {
+            let meanwhile = async {
+                tokio::time::sleep(Duration::from_secs(10)).await;
+                names.awaits_first_lookup()
+            };
+            let (_, is_awaited) = tokio::join!(connect(&names, 20_000, None), meanwhile);
+            assert_eq!((is_awaited, names.awaits_first_lookup()), (is_first, false));
+        }
     }
 }

@@ -11,7 +11,7 @@ use decant_core::{
     driver::Event,
 };
 use decant_directory::Directory;
-use decant_objects::{Error as StoreError, Finished, Marker, Objects};
+use decant_objects::{Error as StoreError, Finished, Marker, Names, Objects};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -182,9 +182,14 @@ fn encode(note: &Note) -> Vec<u8> {
 async fn patiently<T, F: Future<Output = Result<T, StoreError>>>(
     call: impl Fn() -> F,
 ) -> Result<T, StoreError> {
-    let until = Instant::now() + NEW_NODE_TRIES_FOR;
+    let mut until = Instant::now() + NEW_NODE_TRIES_FOR;
     loop {
-        match call().await {
+        let result = call().await;
+        // The store's time begins once its address is known.
+        if Names::of_process().awaits_first_lookup() {
+            until = Instant::now() + NEW_NODE_TRIES_FOR;
+        }
+        match result {
             Err(StoreError::Unreachable(_)) if Instant::now() < until => sleep(RETRY).await,
             result => return result,
         }

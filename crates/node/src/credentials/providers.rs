@@ -15,6 +15,7 @@ use crate::{
     clients::{Commands, EdgeCommand, Fetched},
     config::{ConfigError, Oidc, is_safe_for_keys},
     findings::{Finding, Findings},
+    http,
 };
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -113,7 +114,7 @@ fn http_client(provider: &Oidc) -> Result<Client, Failure> {
             attempt.error("it redirects too often, or away from https")
         }
     });
-    let builder = Client::builder().timeout(REQUEST_TIME).redirect(redirects);
+    let builder = http::builder().timeout(REQUEST_TIME).redirect(redirects);
     let Some(path) = &provider.ca else { return Ok(builder.build()?) };
     let authorities = Certificate::from_pem_bundle(&decant_credentials::read_file(path)?)?;
     if authorities.is_empty() {

@@ -51,7 +51,7 @@ impl Exporter {
             text_attribute("service.version", &version.to_string()),
         ];
         let (url, resource) = (traces.url()?, Resource { attributes, ..Resource::default() });
-        let mut http = Client::builder().timeout(POST_TIME).redirect(Policy::none());
+        let mut http = crate::http::builder().timeout(POST_TIME).redirect(Policy::none());
         if url.scheme() == "http" {
             // A small image may have no authorities, and the client would then refuse to be built.
             http = http.tls_certs_only([]);

@@ -50,7 +50,7 @@ pub(crate) struct Connector;
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let options = options.clone().with_dns_resolver(Arc::new(Names::default()));
+        let options = options.clone().with_dns_resolver(Arc::new(Names::of_process()));
         Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(&options)?)))
     }
 }
