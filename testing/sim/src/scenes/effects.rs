@@ -100,6 +100,25 @@ fn an_effect_that_ends_behind_the_fence_runs_once_though_the_move_is_undone() {
     });
 }
 
+/// A target that gives up passes its results on. This one never gets it, so only the source's copy is left.
+#[test]
+fn an_effect_that_ends_behind_the_fence_runs_once_though_the_target_is_out_of_reach() {
+    tell(|world| {
+        let seat = start_effect(world, 3 * SECOND / 5)?;
+        world.order(2, Command::Park(Phase::Claiming));
+        world.order_move(SAVED, 2)?;
+        world.run_for(SECOND / 2)?;
+        world.delay_packets(1, 2, 12 * SECOND);
+        world.run_for(SECOND / 5)?;
+        let until = world.now() + 3 * SECOND;
+        (0..5).for_each(|host| world.cut_directory(host, until));
+        world.order(2, Command::Unpark);
+        world.until_step("aborted")?;
+        world.longest_waits([seat], 10 * SECOND)?;
+        expect_starts(world, 1)
+    });
+}
+
 /// With long passes, some effect ends in the very pass in which the source hands its shard over.
 #[test]
 fn a_result_that_just_misses_its_shard_follows_it() {
