@@ -367,6 +367,30 @@ fn a_backup_is_whole_though_its_objects_are_replaced_while_it_is_written() {
     });
 }
 
+/// Slow reads hold up uploads too, since those must be seen. Here only the packs of the cut can't be read.
+#[test]
+fn a_backup_is_whole_though_its_objects_are_replaced_while_their_reads_fail() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.put_to_bed(SAVED)?;
+        let seat = world.sit(SAVED)?;
+        world.run_for(A_ROUND)?;
+
+        world.objects.unreadable = world.packs().into_iter().collect();
+        world.begin_backup(0);
+        world.run_for(SECOND / 2)?;
+        for _ in 0..30 {
+            world.ask(seat, Deed::Resize(20_000))?;
+            world.run_for(SECOND / 10)?;
+        }
+        assert!(world.is_backing_up(), "it hasn't waited for the packs");
+        world.objects.unreadable.clear();
+        world.until("the backup's end", |world| !world.is_backing_up())?;
+        ensure!(world.backups.finished.is_some(), Progress, "the backup failed");
+        Ok(())
+    });
+}
+
 /// An upload that its node has given up lands after all that the node ever wrote was collected.
 #[test]
 fn what_a_dead_node_uploads_late_is_collected() {
