@@ -504,28 +504,31 @@ fn a_large_actor_whose_handlers_are_all_in_quarantine_can_move() {
 
 /// A slow timer's turn is unsaved when the node is told to save all. The next visit saves it, runs more timers,
 /// and hangs. No client is owed an acknowledgement, which would keep that visit from sending an interim.
+/// At the slower pace the first turn outlasts the time for a save, and so leaves nothing unsaved.
 #[test]
 fn nor_does_one_that_hangs_in_a_long_visit_that_began_with_a_save() {
-    tell(|world| {
-        let seat = world.sit_at_home(MATCH)?;
-        let after =
-            |ms, deed: Deed| Deed::Later(Occasion::Timer { ms, repeats: false }, deed.into());
-        let timers = [900, 1000, 1001, 1002].map(|ms| after(ms, Deed::Broadcast));
-        let both = |one: Deed, other: Deed| Deed::Both(one.into(), other.into());
-        world.ask(seat, timers.into_iter().fold(after(1003, Deed::Hang), both))?;
-        let before = world.turns_of(MATCH, |_| true);
-        world.machines[HOME].turn_time = Some(200 * MILLISECOND);
-        world.until("the first timer", |world| world.turns_of(MATCH, |_| true) > before)?;
-        world.machines[HOME].turn_time = Some(400);
-        world.order(HOME, Command::SaveAll);
-        world.until("the hang", |world| world.totals.covered.contains_key("hung jobs"))?;
-        world.ask(seat, Deed::Nothing)?;
-        ensure!(world.rewinds(seat) == 0, Rewinds, "it went back");
-        world.mend_the_game()?;
-        world.run_for(SECOND)?;
-        world.lift_quarantines()?;
-        world.run_for(SECOND)
-    });
+    for per_call in [60 * MILLISECOND, 200 * MILLISECOND] {
+        tell_with(plan, |world| {
+            let seat = world.sit_at_home(MATCH)?;
+            let after =
+                |ms, deed: Deed| Deed::Later(Occasion::Timer { ms, repeats: false }, deed.into());
+            let timers = [900, 1000, 1001, 1002].map(|ms| after(ms, Deed::Broadcast));
+            let both = |one: Deed, other: Deed| Deed::Both(one.into(), other.into());
+            world.ask(seat, timers.into_iter().fold(after(1003, Deed::Hang), both))?;
+            let before = world.turns_of(MATCH, |_| true);
+            world.machines[HOME].turn_time = Some(per_call);
+            world.until("the first timer", |world| world.turns_of(MATCH, |_| true) > before)?;
+            world.machines[HOME].turn_time = Some(400);
+            world.order(HOME, Command::SaveAll);
+            world.until("the hang", |world| world.totals.covered.contains_key("hung jobs"))?;
+            world.ask(seat, Deed::Nothing)?;
+            ensure!(world.rewinds(seat) == 0, Rewinds, "it went back");
+            world.mend_the_game()?;
+            world.run_for(SECOND)?;
+            world.lift_quarantines()?;
+            world.run_for(SECOND)
+        });
+    }
 }
 
 #[test]
