@@ -69,6 +69,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A deep body held up other players' letters](a-deep-body-in-a-letter.md)
 - [A deep state was acknowledged, and its load ended the node](a-tuple-hid-a-large-link.md)
 - [A delete that got 404 counted as done](a-delete-that-got-404-counted-as-done.md)
+- [A deletion whose `on_delete` hangs leaves its quarantine](a-hung-deletion-leaves-its-quarantine.md)
 - [A delivery that took over 5 s to download never arrived](long-downloads.md)
 - [A delta took quadratic time when a state shrank](shrinking-state.md)
 - [A delta was applied to another state than it was made from](a-delta-met-another-state.md)
