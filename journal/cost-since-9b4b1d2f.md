@@ -75,7 +75,7 @@ That quarter didn't show again. `drain-one` is 3.5 ms higher in both pairs, whic
 
 ## Formats and protocols
 
-The stored format is 13, and reads 8 to 12. The store has marks under `_directory/`. The peer protocol is 16, so the upgrade is a stop of all nodes. The client protocol stays 2, with the new frames `recall`, `finish` and `clock`,
+The stored format is 13, and reads 8 to 12. The store has marks under `_directory/`. The peer protocol is 17, so the upgrade is a stop of all nodes. The client protocol stays 2, with the new frames `recall`, `finish` and `clock`,
 and with fragments of large messages. A letter between nodes has 9 bytes more, and an order about 18 in its actor until it expires.
 
 ## Fixes that bred bugs

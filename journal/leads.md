@@ -13,7 +13,8 @@ Testers, all models, saw or read each of these at 32def5af or 04618f2a. None has
 - A large step by `set-clock` gives the calls that are under way a 504.
 - A room where 12,000 players who had gone had each left a timer took 78% of a core for a tick of 16 ms.
 - At 6% loss and 300 ms of delay, drains raised false absences: 29 in 310 s, against 4 in 180 s without.
-- A call whose caller half-closes its socket got no response, and didn't run.
+- With a fifth of all packets lost, 2 of 16 clients that read nothing were reset though their machines lived.
+- A move seems to begin a silent machine's 90 s anew. Some such sockets were still there after 190 s.
 - After a cut of 135 s between two zones, one message waited 6.8 s and five changes of presence were late. The machine was starved then.
 
 **Only read.**

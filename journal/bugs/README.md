@@ -18,7 +18,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A backup warned of only ten halted actors for each node](a-backup-hid-halted-actors.md)
 - [A backup went into a folder that had other things](a-backup-went-among-other-things.md)
 - [A bar held only once the directory had it](bars-waited-for-the-directory.md)
-- [A bar on the player who had started a job failed it at other actors](a-players-bar-failed-a-job.md)
+- [A bar on the player who had started a job fails it at other actors](a-players-bar-failed-a-job.md)
 - [A barred player could stop the clock of each room that it opened](a-barred-player-stopped-new-clocks.md)
 - [A blanking's late upload undid an operator's repair](a-late-blanking-undid-a-repair.md)
 - [A bucket that was swapped for a copy was used for 30 s](a-swapped-bucket-was-used.md)
@@ -269,6 +269,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A slow restore used up the time in which an actor is careful](a-slow-restore-used-up-the-careful-time.md)
 - [A slow target kept a shard fenced without limit](endless-fence.md)
 - [A slow turn put a real-time actor's save off](a-slow-turn-put-a-save-off.md)
+- [A socket that moved to a later build went dead](a-moved-socket-was-misread-by-a-later-build.md)
 - [A socket's move began its client's silence anew](silence-begins-anew.md)
 - [A spare element of a retired list hid another's loss](a-spare-element-hid-a-loss.md)
 - [A stalled proxy kept a client, or had its join admitted again](a-stalled-proxy-kept-a-connection.md)

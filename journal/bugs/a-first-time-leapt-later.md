@@ -20,7 +20,7 @@ That would have kept a wrong first time for good, at a node that had long waited
 **The tests.** `one_clock_that_is_behind_sets_no_time_however_long_the_nodes_ran_or_have_waited` and `a_time_that_a_tie_of_clocks_has_given_takes_no_step_when_a_node_comes_or_goes`, and two in `cluster/clock.rs`.
 Each part of the fix was left out in turn, and one of them failed each time.
 
-**What is left.** Status names no clock in a tie. A tie isn't settled while a silent member has yet to be declared dead, as in an outage of the directory.
+**What is left.** Status names no clock in a tie. A tie isn't settled while a silent member has yet to be declared dead, as in an outage of the directory. A tester, a model, showed that leap on real nodes in both of two runs (ties-2). Its other 51 runs had no early timer.
 
-**The cost.** If a tie has a clock that is behind, `cx.now()` stays behind, by the stop's length at most, until an operator sets it. That is refused while the tie lasts.
+**The cost.** If a tie has a clock that is behind, `cx.now()` stays behind by the stop's length, and loses a further sixteenth of the time that passes, until an operator sets it. That is refused while the tie lasts.
 Nodes whose cluster's clock is ahead of their machines' now wait for as many others after a stop of all as any do.

@@ -1,13 +1,14 @@
-# A bar on the player who had started a job failed it at other actors
+# A bar on the player who had started a job fails it at other actors
 
-**Found by** the tester of the operator's tools, a model, by reading.
+**This is open. Found by** the tester of the operator's tools, a model, by reading.
 
 **How it showed.** A player was barred from the handler `credit`. Its turn at a guild then started a job of `credit`. All 303 letters failed as barred, in both runs. If another player started the job, all were done. That breaks promise 22.
 
 **Cause.** What a turn starts counts as its player's for eight steps. A job's first letters are within those, and a barred player's letters go back as `denied`. The parts' timers and effects counted against that player too.
 
-**Fix.** What a turn of `decant.jobs/all` starts is no player's.
+**A fix that was taken back.** What a turn of `decant.jobs/all` starts was made no player's. The tester of that fix, a model, then had a barred player put its bad input into a job (ties-3).
+One ask caused 844 quarantines, and each node turned the handler off for all but players. Another player's sound job reached none of 1,200 actors. That is worse than a job that fails and says so.
 
-**Test.** `a_job_is_not_its_players`.
+**What could mend it.** To count all parts of a job as one sender, whose hangs stop only that job. The fix could then return.
 
-**Cost.** A player whose input makes a job's message hang is no longer barred for its first letters. It never was for the later ones, nor for a schedule's later runs.
+**The test.** `known_issue_a_players_bar_stops_no_job`.

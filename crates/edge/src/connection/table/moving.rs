@@ -21,6 +21,8 @@ use crate::{
 };
 
 /// All of a connection. It holds TLS keys, and only one copy of it may ever be woken.
+///
+/// Peers read it by position, so any change of its parts needs a new version of their protocol.
 #[derive(Serialize, Deserialize)]
 struct Image {
     flow: Flow,
