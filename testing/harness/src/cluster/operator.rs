@@ -111,6 +111,7 @@ impl Cluster {
             let status = status.with_context(|| format!("{node} doesn't answer"))?;
             let is_member = overview.members.iter().any(|member| member.identity.id == status.id);
             ensure!(is_member && (status.ready || status.drain.is_some()), "{node} hasn't joined");
+            ensure!(!status.ready || status.time.is_some(), "{node} doesn't know the time yet");
             ensure!(status.moves.is_empty(), "{node} has moves under way: {:?}", status.moves);
         }
         let running = self.running();
