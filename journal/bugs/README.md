@@ -259,6 +259,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A short cut slowed the next failover, and a restart hid a death from a probe](a-short-cut-slowed-the-next-failover.md)
 - [A short disk kept real-time actors unsaved, and let an import land late](saves-and-orders-waited-for-the-store.md)
 - [A sick node that was needed began and stopped emptying several times a second](a-sick-node-flapped.md)
+- [A silent name server still stopped logins, new nodes and backups](a-silent-name-server-stopped-logins-and-starts.md)
 - [A simulated slow link became 6% slower](a-slow-link-became-slower.md)
 - [A sleeper woke in step with the collector, for ever](a-sleeper-woke-in-step-with-the-collector.md)
 - [A slow client never got the last keys](a-slow-client-never-got-the-last-keys.md)
@@ -510,6 +511,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Rust's `flush` named only the last tell that had failed](only-the-last-failed-tell-was-named.md)
 - [SIGTERM ended a node whose disk had refused to read its replicas](an-unread-disk-passed-for-empty.md)
 - [SIGTERM exited with 0 before a node had joined](sigterm-before-joining.md)
+- [Several plain clients made a short drain late](many-clients-made-a-short-drain-late.md)
 - [Shards didn't even out while two nodes had lost each other](shards-stayed-uneven-across-a-cut.md)
 - [Slow objects stayed unreadable beside quick ones](quick-answers-took-the-patience-from-slow-ones.md)
 - [Small objects were merged for ever](merged-for-ever.md)
@@ -588,6 +590,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [What was sent behind a `renew` ran under the old token](a-renewal-was-overtaken.md)
 - [With `panic = "abort"`, each panic restarted a node](each-panic-restarted-a-node.md)
 - [With `rust_crypto` of `jsonwebtoken`, the first login ended each node](a-second-provider-ended-each-node.md)
+- [With lookups of 10 s, nodes can't connect to a named etcd again](slow-lookups-take-a-named-etcd.md)
 - [`--check-shapes` admitted a build that the cluster refused](a-check-admitted-a-lowered-version.md)
 - [`--dev --data` didn't follow ordinary edits](development-did-not-follow-edits.md)
 - [`Some(())` and `Some(None)` became `None` between a Rust client and an actor](some-became-none-at-a-client.md)
