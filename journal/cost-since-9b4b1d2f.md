@@ -54,6 +54,28 @@ The same at 9514f0b0, where all twelve runs passed too, with no reconnect:
 
 That quarter didn't show again. `drain-one` is 3.5 ms higher in both pairs, which is less than two runs of one commit differ.
 
+Once each at b48b67ac, where all eight runs passed, with no reconnect:
+
+| workload | figure | 9b4b1d2f | b48b67ac |
+| --- | --- | --- | --- |
+| `drain-one` | main number, ms | 23.9 | 31.5 |
+| | drain, s | 3.7 | 3.8 |
+| | CPU for a message, µs | 170 | 168 |
+| `busy-rooms` | main number, ms | 62.5 | 223.3 |
+| | drain, s | 3.8 | 4.7 |
+| | CPU for a message, µs | 459 | 486 |
+| `heavy-state` | main number, ms | 83.8 | 106.2 |
+| | drain, s | 2.5 | 2.5 |
+| `fleet-200` | main number, s | 8.5 | 10.8 |
+| | slowest drain, s | 32.6 | 33.7 |
+| | CPU for a message, µs | 406 | 416 |
+
+The main number is higher in all four pairs, and over three times in `busy-rooms`, whose quiet delays were higher too. A build ran beside the end of the new `heavy-state`.
+
+**`fleet-200` failed once,** at 04618f2a on another machine, with 238 reconnects and a drain of over 90 s. Its host took a core away, and one sync took 19 s. We first took that for a cost of the fixes.
+But the CPU time of a message is within 3% of 9b4b1d2f's, on 12 nodes and on 200. That commit wasn't run on the failing machine, so this isn't settled.
+`starved`, `starved-balancer` and `sick-node` passed every check there, once each.
+
 ## Availability
 
 - If at most half of the nodes start again after a stop of all, or fewer than three clocks agree, turns wait 10 s for the other clocks.
@@ -68,6 +90,7 @@ That quarter didn't show again. `drain-one` is 3.5 ms higher in both pairs, whic
 - A killed process is declared dead 100 to 200 ms later.
 - With a slow etcd a move begins two answers later, and an outage can hold its actors for over 2 s.
 - While most nodes lack the store, none trims its log. An upload takes three or four reads of one byte.
+- A command for a silent node fails 2 s later. A cluster is called settled up to 10 s later after a restart. After a tie of clocks the time can stay behind until an operator sets it.
 - A log takes about 2 MiB of small turns for each sync, and not 8.
 - What an ended actor has parked stays until an operator acts, and counts against later actors there.
 - After a salvage, a letter that may have run holds up its sender's later ones.
@@ -83,3 +106,4 @@ and with fragments of large messages. A letter between nodes has 9 bytes more, a
 Four testers, all models, tried the fixes for under half an hour each. They found 36 bugs, of which the fixes had caused 26. Most of those came from a new refusal or wait that ordinary use also met.
 Five more tried the fixes of format 13. They found 20 bugs, of which the fixes had caused 10 and made one likelier. The other nine were gaps in them.
 Three more tried the fixes up to 82e7378f. They found 13 bugs, of which the fixes had caused nine. Three fixes were taken back for that.
+Four more tried the fixes up to b48b67ac. They found 11 bugs, of which the fixes had caused three. One fix was taken back.

@@ -29,6 +29,3 @@ Testers, all models, saw or read each of these at 32def5af or 04618f2a. None has
 **Traced since, and no bug.** A stop of all nodes doesn't end while one node lacks the store or etcd. The [runbook](../docs/runbook/drains.md#patching-and-scaling) says to keep both up until all have exited.
 In four runs with four nodes, the stop waited for all 30 s of the fault, and ended within 2 s of its end. All exited with 0, and nothing was lost with empty disks.
 Status names the fault at that node, but the others' advice to add a node misleads.
-
-**What the last record of requests didn't check.** It had 616,731 turns in eleven runs, and none was lost, repeated or out of order. Its checker noticed 41 of 43 planted errors, and missed a rewind that wasn't told.
-It didn't cover B9 and B11 to B14 at their sizes, G8c with slow links or balancers, nor D2 to D6, D33 to D36, D43, D45, D57, D72 to D78, D80 to D82, D101, D102, D106, D111 and D120.

@@ -29,7 +29,7 @@ What is open or left is among the [known issues](../docs/known-issues.md), and e
 | 23 | It excuses absences and closes | The first is restored. The weights are open. |
 | 24 | Four stories' settings | Open. With its 20 s back, the sick node's story still fails, and that wasn't traced. |
 | 25 | A test that passed either way | Restored. |
-| 26, 27 | The audit's load, and the large benchmarks | Open: they weren't run. |
+| 26, 27 | The audit's load, and the large benchmarks | The audit has [run at its full load](last-checks.md). `fleet-200` is in the table again, and has passed once and failed once. `rolling-50` wasn't run. |
 | 28 | Disks that go back together | Restored wherever a node can tell. Else impossible. |
 | 29 | An old directory | Restored for the loss of one node. |
 | 30 | The warning about real-time actors | Restored. |
