@@ -112,6 +112,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [What the fixes since 9b4b1d2f cost](cost-since-9b4b1d2f.md): speed, availability, formats and protocols.
 - [Promises that were weakened, and where each stands](weakened-promises.md)
 - [Leads](leads.md): what testers have seen or read, and nobody has traced.
+- [The last checks](last-checks.md): a record of requests, the audit, seeds and mutants, with each failure.
 - [Benchmarks of the first design](first-design-benchmarks.md): every run from before the object store and the workers, and which commits were compared since. *Superseded.*
 - [Earlier benchmarks](earlier-benchmarks.md): the figures up to 6cfe74cc, with machines in trouble, HAProxy and a slower machine. *Superseded.*
 - [Figures that a command writes](figures.md): why the tables are generated, and when a goal counts as met.

@@ -15,7 +15,8 @@ Testers, all models, saw or read each of these at 32def5af or 04618f2a. None has
 - At 6% loss and 300 ms of delay, drains raised false absences: 29 in 310 s, against 4 in 180 s without.
 - With a fifth of all packets lost, 2 of 16 clients that read nothing were reset though their machines lived.
 - A move seems to begin a silent machine's 90 s anew. Some such sockets were still there after 190 s.
-- After a cut of 135 s between two zones, one message waited 6.8 s and five changes of presence were late. The machine was starved then.
+- While two zones had lost each other, an effect's result once took 8.2 s after a drain, and a message 6.8 s on a starved machine.
+- After `Close` and an exit at once, 4 of 348 Mono programs hung.
 
 **Only read.**
 
