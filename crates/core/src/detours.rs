@@ -51,8 +51,8 @@ impl Detours {
                 let via = detour.filter(|via| stays(cx, *via)).or_else(|| draw_a_third(cx, node));
                 // A node isn't given up while its log commits, however few others reach it.
                 let lost = cx.view.member(node).filter(|_| cx.paths.has_lost(node, now));
-                let keepers = lost.into_iter().flat_map(Member::keepers);
-                for via in Vec::from_iter(keepers.filter(|it| *it != cx.me.id).chain(via)) {
+                let replica_nodes = lost.into_iter().flat_map(Member::replica_nodes);
+                for via in Vec::from_iter(replica_nodes.filter(|it| *it != cx.me.id).chain(via)) {
                     cx.send(via, Freight::Knock { has_detour }.to(node));
                 }
             }

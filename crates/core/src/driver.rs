@@ -102,7 +102,7 @@ pub enum Action {
     /// A relay has sent this. Report it like a change from the watch, unless it is old or leaves a gap.
     UpdateDirectory(directory::Update),
     /// Another node has seen this of the directory. Keep it for a recovery of that, and report nothing.
-    Remember(directory::Glimpse),
+    Remember(directory::DirectoryUpdate),
     /// Use the disk.
     Disk(disk::DiskRequest),
     /// Use the object store. Exactly one [`Event::Object`] will carry the same id.

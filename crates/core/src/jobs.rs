@@ -11,7 +11,7 @@ use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
 use crate::api::work::{JobId, Lane, Worker};
 use crate::ids::ActorId;
-use crate::stored::{Extent, Object, ObjectId, Packer, Place, Snapshot};
+use crate::object_layout::{Extent, Object, ObjectId, Packer, Place, Snapshot};
 
 /// Something for a worker to do. It owns all that it touches.
 pub struct Job {

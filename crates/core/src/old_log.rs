@@ -8,7 +8,7 @@ use crate::actor::format8::needs_replay;
 use crate::encoding::take_stored;
 use crate::ids::{ActorId, Index, Range};
 use crate::log::{Assembly, INDEX_SEAL, Payload, Record};
-use crate::stored::{Image, ObjectId, Place, Wake, unseal};
+use crate::object_layout::{Image, ObjectId, Place, Wake, unseal};
 
 /// What matters of a record.
 #[derive(Clone)]

@@ -132,7 +132,9 @@ impl Relays {
                 let update = self.update_after(count, cx.view.position);
                 send(cx, from, RelayMessage::Update(update));
             }
-            RelayMessage::Glimpse(glimpse) => cx.act(Action::Remember(glimpse)),
+            RelayMessage::DirectoryUpdate(directory_update) => {
+                cx.act(Action::Remember(directory_update))
+            }
             RelayMessage::Leave => _ = self.followers.remove(&from),
             RelayMessage::Update(_) if !self.is_followed(from) => {
                 send(cx, from, RelayMessage::Leave)

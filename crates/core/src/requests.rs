@@ -13,7 +13,7 @@ use crate::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::objects::{
     HEDGE_AFTER, HEDGES_AT_ONCE, JOINED_BYTES, PROOF_BYTES, STORE_AWAY_AFTER, STORE_RETRY,
 };
-use crate::stored::ObjectId;
+use crate::object_layout::ObjectId;
 use crate::time::Instant;
 
 pub(crate) const UNPROVEN: &str = "this node has not proved that it shares the store of the others";

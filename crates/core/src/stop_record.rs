@@ -6,7 +6,7 @@ use crate::api::directory::Entry;
 use crate::cluster::records;
 use crate::cluster::view::View;
 use crate::ids::{Generation, NodeId, Range};
-use crate::stored::ObjectId;
+use crate::object_layout::ObjectId;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum StopRecord {

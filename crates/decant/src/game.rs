@@ -7,7 +7,7 @@ use decant_core::api::views::ViewKind;
 use decant_node::{App, Config};
 use decant_schema::{Schema, clients::Interface};
 
-use crate::builtin::{desk::Desk, part::Part};
+use crate::builtin::{deduplicator::Deduplicator, part::Part};
 use crate::effect::{Effects, Runner};
 use crate::instance::Kind;
 use crate::namesakes::{Listed, Taker};
@@ -150,7 +150,7 @@ impl From<Game> for App {
             .values_mut()
             .for_each(|kind| *kind = kind.among(listed.clone(), schema.risky_states.clone()));
         let types = kinds.0.values().map(|kind| kind.type_name()).collect();
-        let kinds = Arc::new(kinds.with::<Jobs>().with::<Part>().with::<Desk>());
+        let kinds = Arc::new(kinds.with::<Jobs>().with::<Part>().with::<Deduplicator>());
         let effects = Arc::new(Runner(effects, kinds.clone()));
         Self { game: kinds, version, types, schema, effects }
     }

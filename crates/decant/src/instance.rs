@@ -10,7 +10,7 @@ use decant_core::api::views::{View, ViewKind};
 use decant_schema::{RiskyStates, Schema};
 use decant_wire::typed;
 
-use crate::builtin::{desk::Desk, part::Part};
+use crate::builtin::{deduplicator::Deduplicator, part::Part};
 use crate::effect::Returned;
 use crate::exposed::Exposed;
 use crate::namesakes::{Listed, Taker};
@@ -174,7 +174,9 @@ impl<A: Actor> Instance for Typed<A> {
     fn turn(&mut self, mut call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
         if let Call::Message { from: Sender::Actor(by), message, ask } = &mut call {
             match by.kind() {
-                Desk::KIND if A::KIND != Desk::KIND => return self.run_forwarded(message, turn),
+                Deduplicator::KIND if A::KIND != Deduplicator::KIND => {
+                    return self.run_forwarded(message, turn);
+                }
                 // A job only waits for the turn, and not for a reply that may come later or never.
                 Part::KIND if A::KIND != crate::Jobs::KIND => *ask = false,
                 _ => {}

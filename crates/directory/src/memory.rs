@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use decant_core::api::directory::{Glimpse, Update};
+use decant_core::api::directory::{DirectoryUpdate, Update};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,7 +25,7 @@ pub struct Memory {
     pub(crate) mark: Option<Mark>,
     pub(crate) view: Option<View>,
     /// What outcomes have shown and the watch has not yet: its own, and those of the nodes whose logs it keeps.
-    pub(crate) glimpses: Vec<Glimpse>,
+    pub(crate) directory_updates: Vec<DirectoryUpdate>,
     /// Those that the object store had when this run last looked.
     #[serde(default)]
     pub(crate) watermarks: Vec<Watermark>,
@@ -82,7 +82,7 @@ impl Memory {
 
     /// Changes whenever the node learns something.
     pub(crate) fn extent(&self) -> (Option<Mark>, Option<u64>, usize) {
-        (self.mark.clone(), self.view.as_ref().map(|view| view.count), self.glimpses.len())
+        (self.mark.clone(), self.view.as_ref().map(|view| view.count), self.directory_updates.len())
     }
 
     pub(crate) fn era(&self) -> Option<usize> {
@@ -96,7 +96,7 @@ impl Memory {
         } else {
             self.mark = Some(Mark { lineage, count });
             (self.view, self.forgotten) = (None, 0);
-            self.glimpses.clear();
+            self.directory_updates.clear();
         }
     }
 
@@ -117,16 +117,16 @@ impl Memory {
         }
     }
 
-    pub(crate) fn note_glimpse(&mut self, glimpse: Glimpse) {
-        self.raise(glimpse.count);
-        if self.view.as_ref().is_none_or(|view| view.count < glimpse.count) {
-            self.glimpses.push(glimpse);
+    pub(crate) fn note_directory_update(&mut self, directory_update: DirectoryUpdate) {
+        self.raise(directory_update.count);
+        if self.view.as_ref().is_none_or(|view| view.count < directory_update.count) {
+            self.directory_updates.push(directory_update);
         }
     }
 
     fn caught_up(&mut self, count: u64) {
         self.raise(count);
-        self.glimpses.retain(|glimpse| glimpse.count > count);
+        self.directory_updates.retain(|directory_update| directory_update.count > count);
     }
 
     fn raise(&mut self, count: u64) {

@@ -17,10 +17,10 @@ mod front;
 mod kernel;
 mod listener;
 mod origin;
+mod partitions;
 #[cfg_attr(not(linux), path = "portable/tls.rs")]
 mod tls;
 mod websocket;
-mod wings;
 
 pub use config::{
     Announcing, DoorConfig, DoorsUnavailable, EdgeConfig, FrontConfig, Hook, Limits, StartError,
@@ -30,8 +30,8 @@ pub use connection::Passed;
 pub use edge::{Certificate, Edge, EdgeEvent};
 pub use front::Front;
 pub use origin::{Forwarding, Proxies};
+pub use partitions::{Partitions, partition_of};
 pub use websocket::{Kind, call};
-pub use wings::{Wings, wing_of};
 
 /// Whether the machine at the other end of a TCP socket acknowledges what it is sent, as it does even
 /// while the process there stands still.

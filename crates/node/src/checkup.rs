@@ -2,7 +2,7 @@
 
 use decant_admin::Checkup;
 use decant_directory::EtcdOptions;
-use decant_objects::Objects;
+use decant_object_store::Objects;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::{sync::watch, time::timeout};
 

@@ -11,7 +11,7 @@ use std::{
 
 use decant_core::api::tuning::log::SLOW_REPLICA;
 use decant_core::ids::{ActorId, EffectId, NodeId};
-use decant_store::Wait;
+use decant_log_files::Wait;
 use serde::{Deserialize, Serialize};
 
 use crate::process;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_objects::Names;
+use decant_object_store::Names;
 use reqwest::{
     Client, ClientBuilder,
     dns::{Addrs, Name, Resolve, Resolving},

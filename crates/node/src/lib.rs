@@ -48,7 +48,6 @@ mod logging;
 mod observer;
 mod peers;
 mod process;
-mod relay;
 mod services;
 mod shutdown;
 mod sleeper;
@@ -57,6 +56,7 @@ mod slices;
 mod stalls;
 mod start;
 mod syncs;
+mod takeover;
 mod tuning;
 mod workers;
 

@@ -20,7 +20,7 @@ use decant_core::api::{
     operator::{Command, Refusal, Reply},
 };
 use decant_directory::{Backend, Directory, embedded};
-use decant_objects::Objects;
+use decant_object_store::Objects;
 use tokio::{
     runtime::{Builder, Handle},
     sync::{mpsc, oneshot, watch},

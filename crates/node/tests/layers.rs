@@ -11,7 +11,7 @@ const LAYERS: &[&[&str]] = &[
     &["features", "files", "health", "sleeper", "workers", "backups"],
     &["admission", "checkup", "clients", "cordon", "effects", "shutdown"],
     &["services", "listing", "event_loop"],
-    &["credentials", "relay"],
+    &["credentials", "takeover"],
     &["start", "forwarder"],
     &["development"],
 ];

@@ -120,7 +120,7 @@ impl Plan {
             plan.use_relays(pick(rng, &[1, 1, 2]), pick(rng, &[1, 2, 16]));
         }
         if rng.u8(..4) == 0 {
-            plan.config.tuning.fleet = Fleet { all_link_up_to: 0, deputies: pick(rng, &[1, 2]) };
+            plan.config.tuning.fleet = Fleet { all_link_up_to: 0, delegates: pick(rng, &[1, 2]) };
         }
         plan.add_front(&mut Rng::with_seed(seed ^ 0x6672_6f6e));
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;

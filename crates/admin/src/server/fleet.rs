@@ -1,4 +1,4 @@
-//! Gathers every member's report. In a large cluster the members form groups, and one *deputy* asks for each.
+//! Gathers every member's report. In a large cluster the members form groups, and one *delegate* asks for each.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -20,8 +20,8 @@ const MOST_STALLS: usize = 4096;
 const REPORT_TIME: Duration = Duration::from_secs(2);
 /// The same for a drained node, which is silent whenever it is switched off.
 const DRAINED_REPORT_TIME: Duration = Duration::from_millis(500);
-/// The same for a deputy, which may itself be waiting for a silent node.
-const DEPUTY_TIME: Duration = REPORT_TIME.saturating_add(Duration::from_millis(500));
+/// The same for a delegate, which may itself be waiting for a silent node.
+const DELEGATE_TIME: Duration = REPORT_TIME.saturating_add(Duration::from_millis(500));
 
 impl Node {
     pub(super) async fn fleet(&self, seconds: u64) -> Answer<Fleet> {
@@ -29,8 +29,8 @@ impl Node {
         let size = cluster.members.len().isqrt().max(ASKED_DIRECTLY);
         let groups = cluster.members.chunks(size).map(|group| {
             let is_needed = cluster.members.len() > size;
-            let deputy = group.iter().find(|it| is_needed && is_fit(it));
-            self.reports_of(group, deputy, me, seconds)
+            let delegate = group.iter().find(|it| is_needed && is_fit(it));
+            self.reports_of(group, delegate, me, seconds)
         });
         let mut reports = Vec::from_iter(join_all(groups).await.into_iter().flatten());
         let mut top = Top::default();
@@ -65,20 +65,21 @@ impl Node {
         })
     }
 
-    /// Asks the members itself for which the deputy has no answer.
+    /// Asks the members itself for which the delegate has no answer.
     async fn reports_of(
         &self,
         group: &[MemberStatus],
-        deputy: Option<&MemberStatus>,
+        delegate: Option<&MemberStatus>,
         me: &str,
         seconds: u64,
     ) -> Vec<Result<OwnReport, String>> {
         let mut gathered = BTreeMap::new();
-        if let Some(deputy) = deputy {
+        if let Some(delegate) = delegate {
             let members = group.iter().map(|it| it.identity.id).collect();
-            let deputy = self.peers.at(&deputy.identity.admin_address).with_timeout(DEPUTY_TIME);
+            let delegate =
+                self.peers.at(&delegate.identity.admin_address).with_timeout(DELEGATE_TIME);
             gathered.extend(
-                deputy.reports(ReportsRequest { members, seconds }).await.unwrap_or_default(),
+                delegate.reports(ReportsRequest { members, seconds }).await.unwrap_or_default(),
             );
         }
         let reports = group.iter().map(|member| {
@@ -93,7 +94,7 @@ impl Node {
         join_all(reports).await
     }
 
-    /// A deputy's work. It goes by its own list of members, so a request can't send it to any other address.
+    /// A delegate's work. It goes by its own list of members, so a request can't send it to any other address.
     pub(super) async fn gather_reports(&self, request: ReportsRequest) -> Answer<Reports> {
         let (cluster, me) = (self.cluster().await?, self.name().await?);
         let most_stalls = MOST_STALLS.div_ceil(cluster.members.len().max(1));

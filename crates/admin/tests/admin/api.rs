@@ -331,9 +331,9 @@ async fn a_quarantine_is_listed_and_lifted() {
     tokio::time::timeout(patience, listed(0)).await.unwrap();
 }
 
-/// The 33rd node would ask for the second group, and the third group's deputy meets a silent member.
+/// The 33rd node would ask for the second group, and the third group's delegate meets a silent member.
 #[tokio::test]
-async fn a_large_fleet_has_every_report_though_a_deputy_is_down() {
+async fn a_large_fleet_has_every_report_though_a_delegate_is_down() {
     let fleet = Scripted::start(70, false).await;
     [32, 66].into_iter().for_each(|index| fleet.servers[index].abort());
     let found = fleet.client.fleet().await.unwrap();

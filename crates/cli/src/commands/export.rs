@@ -17,7 +17,7 @@ use decant_core::{
     },
     ids::Range,
 };
-use decant_objects::{Backup, Options};
+use decant_object_store::{Backup, Options};
 use decant_wire::Address;
 use futures_util::{StreamExt, TryStreamExt, future::join_all, future::try_join_all, stream};
 use tokio::{task::spawn_blocking, time::sleep};

@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use decant_wire::{Address, Code, Failure, Message};
 
-use super::runtime_state::Sink;
-use super::state::{Culprit, GameRunner};
-use super::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
+use super::image::runtime_state::Sink;
+use super::image::state::{Culprit, GameRunner};
+use super::turns::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
 use super::{Actor, Setup};
 use crate::api::access::SubjectId;
-use crate::api::calls::desk_of;
+use crate::api::calls::deduplicator_of;
 use crate::api::config::Config;
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Frozen, Game, Instance, LoadError, Output, Repeat, Sender, Turn};
@@ -20,7 +20,7 @@ use crate::api::work::{Caller, Worker};
 use crate::encoding::{Rope, encode, take_stored};
 use crate::ids::{AddressKey, AskId, Generation, TimerId};
 use crate::mail::{Mail, Outgoing};
-use crate::stored::Snapshot;
+use crate::object_layout::Snapshot;
 use crate::time::{Instant, WallTime};
 
 /// Its state is a text. A message's name is added to that, and is the patch. A `<` deletes the letter before
@@ -378,10 +378,11 @@ fn letter_of(node: &mut Node, input: Input, outputs: Vec<Output>) -> Option<Inpu
 }
 
 #[test]
-fn a_desk_pays_for_a_late_answer_and_one_that_nobody_waits_for_is_emptied() {
-    let (desk, to): (_, Address) = (desk_of("eve", false, b""), "text/2".parse().unwrap());
+fn a_deduplicator_pays_for_a_late_answer_and_one_that_nobody_waits_for_is_emptied() {
+    let (deduplicator, to): (_, Address) =
+        (deduplicator_of("eve", false, b""), "text/2".parse().unwrap());
     let [mut asker, mut bank] =
-        [&desk, &to].map(|it| Node { actor: Actor::new(it.clone()).0, ..Node::new() });
+        [&deduplicator, &to].map(|it| Node { actor: Actor::new(it.clone()).0, ..Node::new() });
     let [message, then] = ["pay"; 2].map(|name| Message { name: name.into(), body: Bytes::new() });
     let ask = letter_of(&mut asker, Input::LastTurn, vec![Output::Ask { to, message, then }]);
     let deferral = Output::Defer { ask: AskId(7), patience: Duration::ZERO };
@@ -392,7 +393,7 @@ fn a_desk_pays_for_a_late_answer_and_one_that_nobody_waits_for_is_emptied() {
     bank.actor
         .runtime
         .price_late_answers(&mut outputs, |payer, bytes| charged.push((payer, bytes)));
-    assert_eq!(charged, [(SubjectId::of(desk.as_str()), 4)]);
+    assert_eq!(charged, [(SubjectId::of(deduplicator.as_str()), 4)]);
     assert_eq!(outputs, [answer(7, "open"), answer(8, "")]);
 }
 
@@ -414,7 +415,7 @@ fn the_answer_to_an_ask_that_was_deferred_before_a_salvage_waits_for_an_operator
         let answer = letter_of(&mut bank, Input::Timer(TimerId(7)), Vec::new()).unwrap();
         let runtime = &asker.actor.runtime;
         let why = runtime.obstacle(&asker.setup, &answer, WallTime(0));
-        assert_eq!(why.as_ref().is_some_and(super::parking::may_have_run), is_parked);
+        assert_eq!(why.as_ref().is_some_and(super::inputs::parking::may_have_run), is_parked);
         assert!(matches!(runtime.call_for(&answer), Some(Call::Answer { .. })));
     }
 }
@@ -425,9 +426,9 @@ fn a_returned_letter_that_waited_for_room_when_its_actor_was_reset_reaches_no_la
     letter_of(&mut node, Input::LastTurn, Vec::new());
     let (message, life) =
         (Message { name: "pay".into(), body: Bytes::new() }, node.actor.runtime.life);
-    let why = super::parking::waits_for_room_at(&bank);
+    let why = super::inputs::parking::waits_for_room_at(&bank);
     let content = crate::mail::Content::Undelivered { message, why: why.clone(), life };
-    let letter = super::parking::Unrun::Letter { from: bank, content };
+    let letter = super::inputs::parking::Unrun::Letter { from: bank, content };
     node.actor.runtime.parking.add(letter, Default::default(), why, WallTime(0));
     letter_of(&mut node, Input::Reset, vec![Output::End]);
 
@@ -439,8 +440,8 @@ fn a_returned_letter_that_waited_for_room_when_its_actor_was_reset_reaches_no_la
 fn wait_for_room_with(node: &mut Node, timer: &str) {
     letter_of(node, Input::Import, Vec::new());
     let message = Message { name: timer.into(), body: Bytes::from_static(&[0xc0]) };
-    let timer = super::parking::Unrun::Timer { id: TimerId(1), message, firings: 1 };
-    let why = super::parking::waits_for_room_at(&"bank/1".parse().unwrap());
+    let timer = super::inputs::parking::Unrun::Timer { id: TimerId(1), message, firings: 1 };
+    let why = super::inputs::parking::waits_for_room_at(&"bank/1".parse().unwrap());
     node.actor.runtime.parking.add(timer, Default::default(), why, WallTime(0));
 }
 
@@ -507,7 +508,7 @@ fn what_waits_for_room_runs_before_a_deletion() {
 #[test]
 fn an_actor_that_is_deleted_for_good_sleeps_as_a_tombstone() {
     let wake = delete_for_good(Node::new()).actor.unwrap().wake(WallTime(0));
-    assert!(matches!(wake, crate::stored::Wake::ToForget(sleep) if sleep.due.is_none()));
+    assert!(matches!(wake, crate::object_layout::Wake::ToForget(sleep) if sleep.due.is_none()));
 }
 
 #[test]
@@ -516,7 +517,7 @@ fn an_export_has_a_timer_that_waits_for_room() {
     wait_for_room_with(&mut node, "pay");
     let state = [&decant_data::header::header(1, true)[..], &[0xc0]].concat().into();
     let snapshot = Snapshot { runtime: node.actor.encode_runtime_state(), state };
-    let dump = super::dump::dump(&(snapshot, Rope::default())).unwrap().unwrap();
+    let dump = super::image::dump::dump(&(snapshot, Rope::default())).unwrap().unwrap();
     assert_eq!(dump.timers.len(), 1);
 }
 
@@ -527,13 +528,13 @@ fn an_export_has_a_repeating_timer_as_overdue_if_a_firing_of_it_waits_for_room()
     let repeat = Repeat::CatchingUp(day);
     let set = |id| Output::SetTimer { id, after: day, repeat, message: message.clone() };
     letter_of(&mut node, Input::Import, vec![set(TimerId(1)), set(TimerId(2))]);
-    let firing = super::parking::Unrun::Timer { id: TimerId(2), message, firings: 1 };
-    let why = super::parking::waits_for_room_at(&"bank/1".parse().unwrap());
+    let firing = super::inputs::parking::Unrun::Timer { id: TimerId(2), message, firings: 1 };
+    let why = super::inputs::parking::waits_for_room_at(&"bank/1".parse().unwrap());
     node.actor.runtime.parking.add(firing, Default::default(), why, WallTime(0));
 
     let state = [&decant_data::header::header(1, true)[..], &[0xc0]].concat().into();
     let snapshot = Snapshot { runtime: node.actor.encode_runtime_state(), state };
-    let dump = super::dump::dump(&(snapshot, Rope::default())).unwrap().unwrap();
+    let dump = super::image::dump::dump(&(snapshot, Rope::default())).unwrap().unwrap();
     let timers = Vec::from_iter(dump.timers.iter().map(|it| (it.id.0, it.due_us, it.period_ns)));
     let period = Some(day.as_nanos() as u64);
     assert_eq!(timers, [(2, WallTime(0), period), (1, WallTime(0) + day, period)]);
@@ -564,7 +565,7 @@ fn an_import_runs_no_migration_that_is_closed_and_blames_one_that_runs() {
         let dump = format!(r#"{{"actor": "text/1", "version": {version}, "state": "a"}}"#);
         let dump = serde_json::from_str(&dump).unwrap();
         let import = crate::api::dumps::Import { dump, replace: true, from_backup: false };
-        super::dump::try_dump(&setup, &mut worker, &import).map(|()| worker.0)
+        super::image::dump::try_dump(&setup, &mut worker, &import).map(|()| worker.0)
     };
     // A state begins with its version.
     let (old, new) = (b'0', b'1');
@@ -579,7 +580,7 @@ fn a_backups_state_gets_none_of_an_imports_leniency() {
         let dump = r#"{"actor": "text/1", "version": 1, "state": "?"}"#;
         let dump = serde_json::from_str(dump).unwrap();
         let import = crate::api::dumps::Import { dump, replace: true, from_backup };
-        super::dump::try_dump(&Node::new().setup, &mut Unwatched, &import).is_ok()
+        super::image::dump::try_dump(&Node::new().setup, &mut Unwatched, &import).is_ok()
     };
     assert!(is_taken(false) && !is_taken(true));
 }
@@ -589,7 +590,7 @@ fn a_letter_that_was_parked_at_a_missing_actor_is_tried_once_that_is_created() {
     let mut node = Node::new();
     let message = Message { name: "pay".into(), body: Bytes::new() };
     let content = crate::mail::Content::Tell(message, Default::default());
-    let letter = super::parking::Unrun::Letter { from: "bank/1".parse().unwrap(), content };
+    let letter = super::inputs::parking::Unrun::Letter { from: "bank/1".parse().unwrap(), content };
     let (parking, why) = (&mut node.actor.runtime.parking, Failure::new(Code::Unknown, ""));
     assert_eq!(parking.next_to_try(Default::default()), None);
     parking.add(letter, Default::default(), why, WallTime(0));
@@ -601,7 +602,7 @@ fn a_letter_that_was_parked_at_a_missing_actor_is_tried_once_that_is_created() {
 
 fn park_a_failed_timer(node: &mut Node) {
     let message = Message { name: "pay".into(), body: Bytes::new() };
-    let timer = super::parking::Unrun::Timer { id: TimerId(1), message, firings: 1 };
+    let timer = super::inputs::parking::Unrun::Timer { id: TimerId(1), message, firings: 1 };
     let why = Failure::new(Code::Panicked, "");
     node.actor.runtime.parking.add(timer, Default::default(), why, WallTime(0));
 }
@@ -646,7 +647,7 @@ fn known_issue_a_new_life_sets_timers_however_much_earlier_ones_have_parked() {
     let (id, after, repeat) = (TimerId(2), Duration::ZERO, Repeat::Never);
     let (runtime, timer) = (&node.actor.runtime, Output::SetTimer { id, after, repeat, message });
     let call = runtime.call_for(&letter).unwrap();
-    runtime.check_tabs((100, &Default::default()), (&letter, call), &[timer]).unwrap();
+    runtime.check_quotas((100, &Default::default()), (&letter, call), &[timer]).unwrap();
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! Calls by HTTP, as the door and the desk know them.
+//! Calls by HTTP, as the door and the deduplicator know them.
 //!
-//! A *desk* is one of Decant's own actors, which makes one subject's calls. It passes each on as a letter, so
+//! A *deduplicator* is one of Decant's own actors, which makes one subject's calls. It passes each on as a letter, so
 //! that it runs exactly once, and keeps the outcome under the call's idempotency key.
 
 use bytes::Bytes;
@@ -8,20 +8,21 @@ use decant_data::data;
 use decant_wire::{Address, Code, Failure, message, typed};
 
 use super::game::Client;
-use crate::api::tuning::calls::DESKS_OF_A_BACKEND;
+use crate::api::tuning::calls::DEDUPLICATORS_OF_A_BACKEND;
 use crate::ids::SessionId;
 
-/// The desks' kind.
-pub const DESK: &str = "decant.desk";
+/// The deduplicators' kind.
+pub const DEDUPLICATOR: &str = "decant.desk";
 
-/// The desk that makes a subject's calls with this key, for its tokens with `backend` or for those without.
-pub fn desk_of(subject: &str, backend: bool, key: &[u8]) -> Address {
-    let lane = if backend { xxhash_rust::xxh3::xxh3_64(key) % DESKS_OF_A_BACKEND } else { 0 };
+/// The deduplicator that makes a subject's calls with this key, for its tokens with `backend` or for those without.
+pub fn deduplicator_of(subject: &str, backend: bool, key: &[u8]) -> Address {
+    let lane =
+        if backend { xxhash_rust::xxh3::xxh3_64(key) % DEDUPLICATORS_OF_A_BACKEND } else { 0 };
     let id = SessionId::of_client(subject, backend, &lane.to_string());
-    Address::new(DESK, &id.to_string()).expect("an id is a key")
+    Address::new(DEDUPLICATOR, &id.to_string()).expect("an id is a key")
 }
 
-/// What a door asks a desk.
+/// What a door asks a deduplicator.
 #[data]
 pub struct Call {
     /// The actor, which the caller's token covers.
@@ -55,7 +56,7 @@ pub enum Outcome {
     KeyIsTaken,
 }
 
-/// The body of a desk's letter, which has the name of the caller's message.
+/// The body of a deduplicator's letter, which has the name of the caller's message.
 #[data]
 pub struct Forwarded {
     session: SessionId,

@@ -113,7 +113,7 @@ impl Update {
 
 /// Some keys, as the outcome of a transaction has shown them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Glimpse {
+pub struct DirectoryUpdate {
     /// As in a [`Position`].
     #[serde(default)]
     pub era: u64,
@@ -144,7 +144,7 @@ pub enum DirectoryEvent {
     /// The directory stopped or started answering. It starts out unreachable.
     Reachable(bool),
     /// What a transaction of this node has shown. It comes before the outcome.
-    Glimpsed(Glimpse),
+    Updated(DirectoryUpdate),
     /// A transaction ended.
     Outcome(TxnId, Outcome),
 }

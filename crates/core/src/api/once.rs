@@ -1,6 +1,6 @@
 //! Asks that run once, even if a salvage has their sender make them again.
 //!
-//! A salvage takes a desk or a job back, and leaves the actors that it has written to as they are. Only those
+//! A salvage takes a deduplicator or a job back, and leaves the actors that it has written to as they are. Only those
 //! know what has run. So such an ask has an id that its sender would choose again, and its receiver keeps that
 //! for as long as a salvage could bring a repeat.
 

@@ -8,7 +8,7 @@ pub fn for_a_shell(name: impl Display) -> String {
     quoter.quote(&name.to_string()).expect("it refuses nothing else").into()
 }
 
-/// Each has a tab, which no actor's name can have.
+/// Each has a quota, which no actor's name can have.
 const OPEN: &str = "⟦\t";
 const CLOSE: &str = "\t⟧";
 

@@ -78,7 +78,7 @@ pub enum Caller<'a> {
     /// A player, by a message or by coming or going.
     Player(&'a str),
     /// A player, by way of this actor's letter, or else of a timer, an answer or an effect.
-    Instigator(&'a str, Option<&'a Address>),
+    Originator(&'a str, Option<&'a Address>),
     /// An actor, by a letter that no player has set off.
     Actor(&'a Address),
     /// A backend, or else a timer, an answer or an effect that no player has set off.
@@ -95,14 +95,14 @@ impl<'a> Caller<'a> {
     pub fn set_off_by(self, player: Option<&'a str>) -> Self {
         match (self, player) {
             (Self::Player(_), _) | (_, None) => self,
-            (_, Some(player)) => Self::Instigator(player, self.sender()),
+            (_, Some(player)) => Self::Originator(player, self.sender()),
         }
     }
 
     /// The player who answers for the call.
     pub fn player(self) -> Option<&'a str> {
         match self {
-            Self::Player(player) | Self::Instigator(player, _) => Some(player),
+            Self::Player(player) | Self::Originator(player, _) => Some(player),
             Self::Actor(_) | Self::Other => None,
         }
     }
@@ -111,7 +111,7 @@ impl<'a> Caller<'a> {
     pub fn sender(self) -> Option<&'a Address> {
         match self {
             Self::Actor(sender) => Some(sender),
-            Self::Instigator(_, sender) => sender,
+            Self::Originator(_, sender) => sender,
             Self::Player(_) | Self::Other => None,
         }
     }
@@ -192,7 +192,7 @@ pub(crate) type Quarantined = rpds::RedBlackTreeMapSync<Address, Quarantine>;
 impl Quarantine {
     pub(crate) fn new(task: String, caller: Caller) -> Self {
         match caller {
-            Caller::Player(player) | Caller::Instigator(player, _) => {
+            Caller::Player(player) | Caller::Originator(player, _) => {
                 Self::ForPlayer { task, player: player.into() }
             }
             Caller::Actor(sender) => Self::ForSender { task, sender: sender.clone() },

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use crate::api::errors::DataError;
 use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
+use crate::cold_storage::Fetcher;
 use crate::context::{Budget, Context};
 use crate::encoding::Rope;
 use crate::ids::{self, ActorId, Range};
 use crate::jobs::{Errand, Fetched};
+use crate::object_layout::Parcel;
 use crate::recovery::RecoveredState;
-use crate::snapshots::Fetcher;
-use crate::stored::Parcel;
 
 pub(super) type Batch = BTreeMap<ActorId, Parcel>;
 

@@ -7,7 +7,7 @@ use crate::api::work::{JobId, Lane};
 use crate::context::{Budget, Context};
 use crate::ids::ActorId;
 use crate::jobs::JobResult;
-use crate::stored::{Image, Parcel};
+use crate::object_layout::{Image, Parcel};
 
 pub(super) struct Exporter {
     pub(super) batches: Batches,

@@ -11,8 +11,8 @@ use crate::api::objects::ObjectReply;
 use crate::encoding::take_stored;
 use crate::ids::ActorId;
 use crate::log::Record;
+use crate::object_layout::{Extent, Image, unseal};
 use crate::recovery::check_index;
-use crate::stored::{Extent, Image, unseal};
 
 const MISFIT: DataError = DataError::Inconsistent("an index of the backup doesn't fit its objects");
 

@@ -13,8 +13,8 @@ use crate::context::Context;
 use crate::encoding::take_stored;
 use crate::host::Host;
 use crate::log::{Log, Record};
+use crate::object_layout::{Sleep, Wake};
 use crate::recovery::check_index;
-use crate::stored::{Sleep, Wake};
 use crate::time::WallTime;
 
 /// When a backup says that an actor is due which was awake, and has parked inputs.

@@ -15,7 +15,7 @@ use crate::driver::Action;
 use crate::encoding::{Rope, encode_into};
 use crate::jobs::{BackupSoFar, JobResult};
 use crate::log::{INDEX_SEAL, Record};
-use crate::stored::{Image, Item, Object, ObjectId, Packer, Parcel, Sleep, Wake};
+use crate::object_layout::{Image, Item, Object, ObjectId, Packer, Parcel, Sleep, Wake};
 
 pub(super) struct Writer {
     url: String,

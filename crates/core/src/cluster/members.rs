@@ -45,7 +45,7 @@ impl Member {
     }
 
     /// The other nodes that keep the newest segment of its log.
-    pub(crate) fn keepers(&self) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn replica_nodes(&self) -> impl Iterator<Item = NodeId> {
         let replicas = self.record.segments.last().into_iter().flat_map(|it| &it.replicas);
         replicas.map(|it| it.id).filter(|it| *it != self.id)
     }

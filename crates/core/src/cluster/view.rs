@@ -148,12 +148,12 @@ impl View {
     fn read_member(&mut self, id: NodeId) -> Option<Arc<MemberRecord>> {
         let old = self.members.get(id);
         let record = self.value::<MemberRecord>(&records::member_key(id));
-        for name in old.iter().flat_map(|it| keepers(&it.record)) {
+        for name in old.iter().flat_map(|it| replica_nodes(&it.record)) {
             if self.writers.get_mut(name).is_some_and(|it| it.remove(&id) && it.is_empty()) {
                 self.writers.remove(name);
             }
         }
-        for name in record.iter().flat_map(keepers) {
+        for name in record.iter().flat_map(replica_nodes) {
             self.writers.entry(name.into()).or_default().insert(id);
         }
         record.map(Arc::new)
@@ -368,7 +368,7 @@ impl View {
 }
 
 /// The names of the nodes that keep a replica of this log.
-fn keepers(record: &MemberRecord) -> impl Iterator<Item = &str> {
+fn replica_nodes(record: &MemberRecord) -> impl Iterator<Item = &str> {
     record.segments.iter().flat_map(|segment| &segment.replicas).map(|it| it.name.as_str())
 }
 

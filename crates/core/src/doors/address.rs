@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::vigil::Vigil;
+use super::reachability_check::ReachabilityCheck;
 use crate::api::door::{DoorAction, DoorId, Ownership};
 use crate::api::tuning::doors::{ANNOUNCE_AGAIN_AFTER, ANSWER_FOR, CALL_HOLDS_A_DRAIN_FOR};
 use crate::api::warning::Warning;
@@ -29,7 +29,7 @@ pub(super) struct DoorAddress {
     /// When the network was told so.
     announced: Option<Instant>,
     repeat_after: Duration,
-    vigil: Vigil,
+    reachability_check: ReachabilityCheck,
     renew_at: Instant,
     /// How many more connections the node had room for when the door opened.
     room: usize,
@@ -44,7 +44,7 @@ impl DoorAddress {
             wanted: false,
             announced: None,
             repeat_after: ANNOUNCE_AGAIN_AFTER.0,
-            vigil: Vigil::default(),
+            reachability_check: ReachabilityCheck::default(),
             renew_at: Instant(0),
             room: 0,
             failure: None,
@@ -74,11 +74,11 @@ impl DoorAddress {
 
     /// Whether no client gets in, and this node has failed to change that.
     pub(super) fn is_forlorn(&self, cx: &Context) -> bool {
-        self.failure.is_some() && self.vigil.is_dark(cx) && self.may_leave(cx)
+        self.failure.is_some() && self.reachability_check.is_dark(cx) && self.may_leave(cx)
     }
 
     pub(super) fn problem(&self, cx: &Context, door: DoorId) -> Option<String> {
-        let is_dark = self.wanted && self.vigil.is_dark(cx);
+        let is_dark = self.wanted && self.reachability_check.is_dark(cx);
         self.failure.clone().or(is_dark.then(|| match self.step {
             Step::Announcing(since) => format!(
                 "no client gets in at door {door}, and announcing it has taken {} s so far; see to \
@@ -102,22 +102,24 @@ impl DoorAddress {
 
     /// Whether an announcement may yet take effect after the next owner's.
     pub(super) fn is_contested(&self, cx: &Context) -> bool {
-        self.vigil.is_kept(cx) || self.failure.is_some() || matches!(self.step, Step::Announcing(_))
+        self.reachability_check.is_kept(cx)
+            || self.failure.is_some()
+            || matches!(self.step, Step::Announcing(_))
     }
 
     /// Notes that a node may have died just after it announced the address. Forwarders go by generations, and aren't fooled.
     pub(super) fn contest(&mut self, cx: &Context) {
         if cx.config.front.is_none() {
-            self.vigil.begin(cx);
+            self.reachability_check.begin(cx);
             self.repeat_after = ANNOUNCE_AGAIN_AFTER.0;
         }
     }
 
     pub(super) fn visited(&mut self, cx: &Context) {
-        if self.vigil.is_in_doubt(cx) {
+        if self.reachability_check.is_in_doubt(cx) {
             self.repeat_after = ANNOUNCE_AGAIN_AFTER.0;
         }
-        self.vigil.note_visit();
+        self.reachability_check.note_visit();
     }
 
     pub(super) fn take(&mut self) {
@@ -142,7 +144,7 @@ impl DoorAddress {
 
     pub(super) fn give_up(&mut self) {
         (self.wanted, self.announced, self.renew_at) = (false, None, Instant(0));
-        self.vigil.note_visit();
+        self.reachability_check.note_visit();
         self.repeat_after = ANNOUNCE_AGAIN_AFTER.0;
     }
 
@@ -191,12 +193,12 @@ impl DoorAddress {
             cx.act(Action::Door(ownership, DoorAction::AnswerArp(span)));
         }
         if !stays {
-            return self.vigil.note_visit();
+            return self.reachability_check.note_visit();
         }
-        self.vigil.advance(cx, ownership);
+        self.reachability_check.advance(cx, ownership);
         let is_owed = self.announced.is_none() || self.failure.is_some();
         if matches!(self.step, Step::Open(at) if cx.is_past(at))
-            && (is_owed || (self.vigil.is_in_doubt(cx) && self.begin_repeat(cx)))
+            && (is_owed || (self.reachability_check.is_in_doubt(cx) && self.begin_repeat(cx)))
         {
             self.step = Step::Announcing(cx.now.instant);
             cx.act(Action::Door(ownership, DoorAction::Announce));

@@ -21,7 +21,7 @@ use crate::api::tuning::liveness::TICK;
 use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::gateway::Farewells;
+use crate::gateway::DisconnectNotices;
 use crate::hold_points::HoldPoints;
 use crate::ids::{ConnectionId, NodeId};
 use crate::lending::Gateway;
@@ -78,7 +78,7 @@ pub(super) struct Departure {
     number: BatchNumber,
     released: BatchNumber,
     /// For the released connections. Their actors take this node for their holder until the target attaches.
-    farewells: Farewells,
+    disconnect_notices: DisconnectNotices,
     /// How many batches were taken back since the last release.
     retries: u32,
     /// How many of those the target has refused, as it does once it is full.
@@ -111,7 +111,7 @@ impl Departure {
             batch_bytes: 0,
             number: BatchNumber(0),
             released: BatchNumber(0),
-            farewells: Farewells::default(),
+            disconnect_notices: DisconnectNotices::default(),
             retries: 0,
             refusals: 0,
             idle: false,
@@ -304,7 +304,7 @@ impl Departure {
 
     fn release(&mut self, cx: &mut Context) {
         let sessions = self.batch.iter().filter_map(|(_, session)| session.as_ref());
-        sessions.for_each(|session| self.farewells.keep_for(cx, session));
+        sessions.for_each(|session| self.disconnect_notices.keep_for(cx, session));
         let sockets = mem::take(&mut self.batch).len();
         cx.counters.sockets_moved += sockets as u64;
         self.batches.add(sockets, self.picked_at, cx.now.instant);
@@ -347,7 +347,7 @@ impl Departure {
         let (door, target) = (self.ownership.door, cx.view.name(self.target));
         cx.warn(Warning::DoorMoveUndone { door, target, why: reason.into() });
         self.give_back(cx, gateway);
-        gateway.recall(cx).mourn(cx, mem::take(&mut self.farewells));
+        gateway.recall(cx).mourn(cx, mem::take(&mut self.disconnect_notices));
         self.enter(cx, Stage::Failed);
         // The sockets go back at once, so that players don't wait for the directory.
         self.act(cx, DoorAction::Open);

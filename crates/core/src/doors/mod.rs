@@ -13,11 +13,11 @@ mod confirmation;
 mod departure;
 mod plan;
 mod planner;
+mod reachability_check;
 mod repairs;
 mod sizes;
 #[cfg(test)]
 mod tests;
-mod vigil;
 
 use std::collections::{BTreeMap, BTreeSet};
 

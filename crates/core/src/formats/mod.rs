@@ -17,7 +17,7 @@ use crate::encoding::{encode, take_stored};
 use crate::gateway::Connection;
 use crate::ids::{ActorId, NodeId};
 use crate::log::{self, INDEX_SEAL, Record};
-use crate::stored::{Item, Object, ObjectId, Packer, Snapshot, Wake};
+use crate::object_layout::{Item, Object, ObjectId, Packer, Snapshot, Wake};
 
 #[test]
 fn the_log_changes_only_with_its_format() {

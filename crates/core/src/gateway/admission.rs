@@ -125,7 +125,12 @@ impl Gateway {
             && connection.pay_at_once(cx, &mut self.shared.credit, PRICE_OF_OPENING)
         {
             let session = (connection.session.with_channel(channel), binding);
-            self.farewells.add_not_covered(cx, cx.view.id_of(actor), session, connection.epoch);
+            self.disconnect_notices.add_not_covered(
+                cx,
+                cx.view.id_of(actor),
+                session,
+                connection.epoch,
+            );
         }
     }
 

@@ -20,7 +20,7 @@ use super::admission::refusal;
 use super::credit::{Counted, Credit};
 use super::{Connection, Gateway, Shared};
 use crate::api::access::{Rate, Refused, SubjectId};
-use crate::api::calls::{DESK, Outcome};
+use crate::api::calls::{DEDUPLICATOR, Outcome};
 use crate::api::client::{ClientAction, Outflow};
 use crate::api::operator::Notice;
 use crate::api::tuning::credit::{
@@ -98,8 +98,8 @@ impl Price {
         match delivery {
             Delivery::Answer { body, .. } | Delivery::Push(Message { body, .. }) if as_json => {
                 let size = *self.0.get_or_init(|| {
-                    // A call's response has only the answer that its desk has wrapped.
-                    match (from.kind() == DESK).then(|| typed::decode(body)) {
+                    // A call's response has only the answer that its deduplicator has wrapped.
+                    match (from.kind() == DEDUPLICATOR).then(|| typed::decode(body)) {
                         Some(Ok(Outcome::Answer(answer))) => json::size_of_body(&answer),
                         _ => json::size_of_body(body),
                     }

@@ -39,7 +39,7 @@ impl Gateway {
             return;
         };
         let Some(connection) = self.remove(id) else { return };
-        self.farewells.add_denied(cx, &connection);
+        self.disconnect_notices.add_denied(cx, &connection);
         refuse(cx, id, why);
     }
 

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::ids::{ActorId, Index, Range};
 use crate::load::Load;
 use crate::log::{Log, Payload, Record};
-use crate::stored::{Image, Place, Wake};
+use crate::object_layout::{Image, Place, Wake};
 
 impl Host {
     /// Makes room for a shard that a move is about to send.

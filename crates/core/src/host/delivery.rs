@@ -7,7 +7,7 @@ use super::actors::{Slot, State};
 use super::shard::Shard;
 use crate::actor::{Actor, expired};
 use crate::api::aborts::Closure;
-use crate::api::calls::DESK;
+use crate::api::calls::DEDUPLICATOR;
 use crate::api::errors::DataError;
 use crate::api::tuning::actors::oldest_first_letter;
 use crate::api::work::Quarantine;
@@ -115,7 +115,8 @@ impl Host {
                 self.create(log, id, address.clone());
                 if let Mail::Letter { letter, .. } = &envelope.mail {
                     let slot = self.actors.get_mut(id).expect("it was just made");
-                    slot.is_made_by_a_call = letter.from.kind() == DESK && address.kind() != DESK;
+                    slot.is_made_by_a_call =
+                        letter.from.kind() == DEDUPLICATOR && address.kind() != DEDUPLICATOR;
                 }
             }
             // But it may owe a closed one its last deliveries, which a renewed token can come for.
@@ -281,7 +282,7 @@ mod tests {
             seq: 1,
             acked: 0,
             content: Content::Tell(message, Life::default()),
-            instigator: Default::default(),
+            originator: Default::default(),
             salvaged_from: None,
             may_not_create: false,
         };

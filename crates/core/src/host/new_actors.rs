@@ -8,7 +8,7 @@ use std::time::Duration;
 use decant_wire::{Code, Failure};
 
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
-use crate::api::calls::DESK;
+use crate::api::calls::DEDUPLICATOR;
 use crate::api::game::{Call, Game, Sender};
 use crate::api::operator::Notice;
 use crate::context::Context;
@@ -34,10 +34,10 @@ impl NewActors {
     /// Counts a player's call that would create its actor. Only a turn can refuse a letter, so it is marked.
     pub(super) fn count_call(&mut self, cx: &mut Context, game: &dyn Game, mail: &mut Mail) {
         if let Mail::Letter { letter, to, .. } = mail
-            && letter.from.kind() == DESK
-            && to.kind() != DESK
+            && letter.from.kind() == DEDUPLICATOR
+            && to.kind() != DEDUPLICATOR
             && let (Content::Ask { message, .. }, Some(player)) =
-                (&letter.content, letter.instigator.player())
+                (&letter.content, letter.originator.player())
             && game.creates(
                 to,
                 Call::Message { from: Sender::Actor(&letter.from), message, ask: true },

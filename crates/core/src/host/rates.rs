@@ -1,8 +1,8 @@
-//! The limits on what one player may use of a node's actors: messages, joins, bytes, answers, sessions and tabs.
+//! The limits on what one player may use of a node's actors: messages, joins, bytes, answers, sessions and quotas.
 //!
 //! Each gateway holds a player to its limits, but a player can use all gateways at once. Only the owner
 //! sees the sum. While a player is over a rate, its messages and joins wait at all of the node's actors.
-//! While it has too many sessions, its joins are refused, and while its tabs come to too much, its timers
+//! While it has too many sessions, its joins are refused, and while its quotas come to too much, its timers
 //! and effects are.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::actor::{Actor, Report, Restrained, Used};
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::operator::Notice;
-use crate::api::tuning::credit::{GATEWAYS_PER_PLAYER, TABS_PER_NODE_BYTES, TABS_TO_OVERSPEND};
+use crate::api::tuning::credit::{GATEWAYS_PER_PLAYER, QUOTAS_PER_NODE_BYTES, QUOTAS_TO_OVERSPEND};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -24,9 +24,9 @@ pub(super) struct Rates {
     answer_bytes: Buckets,
     /// What timers deliver at the actors that are one player's alone.
     solo: Buckets,
-    /// The open sessions that this sweep has found so far, and the weight of the tabs.
+    /// The open sessions that this sweep has found so far, and the weight of the quotas.
     sessions: FxHashMap<SubjectId, usize>,
-    tabs: FxHashMap<SubjectId, usize>,
+    quotas: FxHashMap<SubjectId, usize>,
     /// Visits share it.
     pub(super) restrained: Arc<Restrained>,
 }
@@ -64,12 +64,12 @@ impl Rates {
         (0..report.refused_joins).for_each(|_| cx.notice(Notice::Refused(Refused::Sessions)));
     }
 
-    /// One tab counts only in part. It has its own limit, and may hold a game's clockwork, which must
+    /// One quota counts only in part. It has its own limit, and may hold a game's clockwork, which must
     /// not stop the player who has wound it at all other actors.
-    pub(super) fn count_tabs(&mut self, actor: &Actor) {
-        for (player, bytes) in actor.tabs() {
-            *self.tabs.entry(SubjectId::of(player)).or_default() +=
-                bytes.min(TABS_PER_NODE_BYTES / TABS_TO_OVERSPEND);
+    pub(super) fn count_quotas(&mut self, actor: &Actor) {
+        for (player, bytes) in actor.quotas() {
+            *self.quotas.entry(SubjectId::of(player)).or_default() +=
+                bytes.min(QUOTAS_PER_NODE_BYTES / QUOTAS_TO_OVERSPEND);
         }
     }
 
@@ -82,7 +82,7 @@ impl Rates {
         };
         let restrained = Arc::make_mut(&mut self.restrained);
         restrained.crowding = those_with(&mut self.sessions, most_sessions);
-        restrained.overspent = those_with(&mut self.tabs, TABS_PER_NODE_BYTES);
+        restrained.overspent = those_with(&mut self.quotas, QUOTAS_PER_NODE_BYTES);
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {

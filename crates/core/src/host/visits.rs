@@ -260,10 +260,10 @@ impl Host {
     fn hold_outputs(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, report: &mut Report) {
         let slot = self.actors.get_mut(id).expect("it was visited");
         report.outputs.retain(|output| {
-            let Outgoing::Effect { address, effect, work, instigator, .. } = output else {
+            let Outgoing::Effect { address, effect, work, originator, .. } = output else {
                 return true;
             };
-            let caller = Caller::Other.set_off_by(instigator.player());
+            let caller = Caller::Other.set_off_by(originator.player());
             let is_held_back = self.setup.holds_back(address, &work.name, caller);
             slot.holds_back_effects |= is_held_back;
             // A visit asks for its unfinished effects before it runs the results in its mail.

@@ -16,7 +16,7 @@ use crate::api::tuning::turns::LARGE_BYTES;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, Payload, Piece, Pieces};
-use crate::stored::Image;
+use crate::object_layout::Image;
 
 /// What happens once a payload is in the log.
 pub(super) enum Then {

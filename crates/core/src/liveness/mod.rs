@@ -10,7 +10,7 @@
 //! compare whom they take for alive, and one that still has a link to a dead node tells it to restart.
 
 mod distances;
-mod hearsay;
+mod indirect_probe;
 mod watchers;
 mod zone_mates;
 
@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use self::distances::Distances;
-use self::hearsay::Hearsay;
+use self::indirect_probe::IndirectProbe;
 use self::zone_mates::ZoneMates;
 use crate::api::directory::Txn;
 use crate::api::tuning::liveness::{
@@ -35,9 +35,9 @@ use crate::context::Context;
 use crate::driver::{Action, RestartReason};
 use crate::ids::NodeId;
 use crate::load::{Mean, Vitals};
+use crate::object_layout::ObjectId;
 use crate::peer::Traffic;
-use crate::peer::liveness::{Bulletin, Echo, LivenessMessage};
-use crate::stored::ObjectId;
+use crate::peer::liveness::{Echo, Gossip, LivenessMessage};
 use crate::time::{Instant, RoundTrip};
 
 impl LivenessMessage {
@@ -65,7 +65,7 @@ struct Watch {
     /// suspects nobody when it wakes.
     silent_ticks: u32,
     ticks_without_pong: u32,
-    hearsay: Hearsay,
+    indirect_probe: IndirectProbe,
     /// Whether its machine has acknowledged the pings that it has left unanswered.
     is_stalled: bool,
     /// When its machine was last found not to acknowledge them.
@@ -84,7 +84,7 @@ struct Watch {
     /// When the ping was sent that its last pong answered.
     alive_at: Option<Instant>,
     /// What the node said in its last pong.
-    bulletin: Option<Bulletin>,
+    gossip: Option<Gossip>,
     /// Of late, and in this round of checkups.
     round_trip: RoundTrip,
     round_trips: Mean,
@@ -106,7 +106,7 @@ pub(crate) struct Liveness {
     ticks: u32,
     /// The ticks since a message came from any peer.
     lonely_ticks: u32,
-    /// What its own bulletins say.
+    /// What its own gossip say.
     pub(crate) is_hindered: bool,
     knows_old_checkpoint: bool,
 }
@@ -116,7 +116,7 @@ impl Liveness {
         match message {
             LivenessMessage::Ping(sent) => {
                 cx.note_ping(from);
-                let bulletin = Bulletin {
+                let gossip = Gossip {
                     living: cx.view.totals.checksum,
                     position: cx.view.position,
                     times: cx.clock.for_a_peer(),
@@ -126,14 +126,14 @@ impl Liveness {
                     is_hindered: self.is_hindered,
                     knows_old_checkpoint: self.knows_old_checkpoint,
                 };
-                cx.send(from, Traffic::Liveness(LivenessMessage::Pong(sent, bulletin.into())));
+                cx.send(from, Traffic::Liveness(LivenessMessage::Pong(sent, gossip.into())));
             }
-            LivenessMessage::Pong(sent, bulletin) => {
-                cx.clock.hear(from, bulletin.times, Instant(sent.0));
+            LivenessMessage::Pong(sent, gossip) => {
+                cx.clock.hear(from, gossip.times, Instant(sent.0));
                 // The list grows with the cluster, and a view that still changes learns of deaths by itself.
-                if bulletin.living != cx.view.totals.checksum
+                if gossip.living != cx.view.totals.checksum
                     && self.ticks_without_news >= TICKS_BETWEEN_PINGS
-                    && bulletin.position.is_news_to(cx.view.position)
+                    && gossip.position.is_news_to(cx.view.position)
                 {
                     let living = LivenessMessage::Living(cx.view.living().collect());
                     cx.send(from, Traffic::Liveness(living));
@@ -142,10 +142,10 @@ impl Liveness {
                 self.zone_mates.note(from, took);
                 if let Some(watch) = self.watches.get_mut(&from) {
                     let Watch { round_trip, round_trips, unreachable_at, .. } = *watch;
-                    let (bulletin, alive_at) = (Some(*bulletin), Some(Instant(sent.0)));
+                    let (gossip, alive_at) = (Some(*gossip), Some(Instant(sent.0)));
                     let fresh = Watch {
                         alive_at,
-                        bulletin,
+                        gossip,
                         round_trip,
                         round_trips,
                         unreachable_at,
@@ -207,9 +207,10 @@ impl Liveness {
                 }
             }
             LivenessMessage::Works { node, .. } => {
-                if let Some(watch) = self.watches.get_mut(&node).filter(|it| it.hearsay.is_sought())
+                if let Some(watch) =
+                    self.watches.get_mut(&node).filter(|it| it.indirect_probe.is_sought())
                 {
-                    (watch.hearsay.ticks_since_answer, watch.vouched_ticks) = (Some(0), 0);
+                    (watch.indirect_probe.ticks_since_answer, watch.vouched_ticks) = (Some(0), 0);
                     watch.condemning.take().into_iter().for_each(|write| cx.writes.abandon(write));
                 }
             }
@@ -266,12 +267,12 @@ impl Liveness {
 
     /// What `node` has said of whether it reaches the directory. Only its watchers know.
     pub(crate) fn has_directory(&self, node: NodeId) -> Option<bool> {
-        Some(self.watches.get(&node)?.bulletin?.reaches_directory)
+        Some(self.watches.get(&node)?.gossip?.reaches_directory)
     }
 
     /// The object that `node` has named in its last pong. Only its watchers know.
     pub(crate) fn last_object(&self, node: NodeId) -> Option<ObjectId> {
-        self.watches.get(&node)?.bulletin?.last_object
+        self.watches.get(&node)?.gossip?.last_object
     }
 
     pub(crate) fn is_cut_off(&self, node: NodeId) -> bool {
@@ -282,7 +283,7 @@ impl Liveness {
     /// its watchers know.
     pub(crate) fn hinders_recovery(&self, node: NodeId) -> bool {
         self.watches.get(&node).is_some_and(|watch| {
-            watch.bulletin.is_some_and(|it| it.is_hindered)
+            watch.gossip.is_some_and(|it| it.is_hindered)
                 || TICK * watch.ticks_without_pong > WAIT_FOR_SEALS
         })
     }
@@ -296,9 +297,9 @@ impl Liveness {
     /// Notes whether this node's own checkpoint is old. Returns whether its standing must say so, as
     /// it must for a neighbour that can't write its own.
     pub(crate) fn tell_of_old_checkpoint(&mut self, is_own_old: bool) -> bool {
-        let mut bulletins = self.watches.values().filter_map(|watch| watch.bulletin);
+        let mut gossip = self.watches.values().filter_map(|watch| watch.gossip);
         self.knows_old_checkpoint =
-            is_own_old || bulletins.any(|it| it.knows_old_checkpoint && !it.reaches_directory);
+            is_own_old || gossip.any(|it| it.knows_old_checkpoint && !it.reaches_directory);
         self.knows_old_checkpoint
     }
 
@@ -310,7 +311,7 @@ impl Liveness {
     /// One that has just said that it reaches the directory.
     pub(crate) fn neighbour_with_directory(&self) -> Option<NodeId> {
         let has_it =
-            |it: &Watch| it.is_answering() && it.bulletin.is_some_and(|it| it.reaches_directory);
+            |it: &Watch| it.is_answering() && it.gossip.is_some_and(|it| it.reaches_directory);
         self.watches.iter().find(|(_, watch)| has_it(watch)).map(|(node, _)| *node)
     }
 
@@ -324,7 +325,7 @@ impl Liveness {
         let network = self.distances.end_round(cx, means.chain(self.zone_mates.end_round()));
         let is_working = |node| cx.view.member(node).is_some_and(Member::is_working);
         let working = self.watches.iter().filter(|(node, _)| is_working(**node));
-        (network, working.filter_map(|(_, watch)| watch.bulletin?.vitals).collect())
+        (network, working.filter_map(|(_, watch)| watch.gossip?.vitals).collect())
     }
 
     fn choose_watches(&mut self, cx: &mut Context) {
@@ -355,9 +356,9 @@ impl Liveness {
             watch.ticks_without_pong += 1;
             if !watch.is_answering()
                 || self.refusals.contains_key(&node)
-                || watch.hearsay.is_sought()
+                || watch.indirect_probe.is_sought()
             {
-                watch.hearsay.tick(cx, node);
+                watch.indirect_probe.tick(cx, node);
             }
             watch.outage_ticks = watch.silent_ticks().min(match watch.outage_ticks {
                 ticks if cx.view.reachable => ticks,
@@ -405,7 +406,7 @@ impl Watch {
 
     fn silent_ticks(&self) -> u32 {
         let own = self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY);
-        own.min(self.hearsay.ticks_since_answer.unwrap_or(own))
+        own.min(self.indirect_probe.ticks_since_answer.unwrap_or(own))
     }
 
     /// For how long other nodes have been able to declare it dead, or this one.
@@ -432,7 +433,8 @@ impl Watch {
 
     fn evidence(&self, cx: &Context, node: NodeId, refusals: &Refusals) -> Option<Evidence> {
         let member = cx.view.member(node)?;
-        if refusals.contains_key(&node) && !is_starting(member) && self.hearsay.is_lacking() {
+        if refusals.contains_key(&node) && !is_starting(member) && self.indirect_probe.is_lacking()
+        {
             return Some(Evidence::Refusal);
         }
         let timeout = self.timeout(cx, member);

@@ -6,8 +6,9 @@
 //!
 //! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
 //! `vitals` measures how quick the machine is. `overload` says when players' work queues for too long.
-//! `tempo` says how often the log commits, and `disk` what waits for the disk.
+//! `commit_interval` says how often the log commits, and `disk` what waits for the disk.
 
+mod commit_interval;
 mod deadline;
 mod disk;
 mod overload;
@@ -15,10 +16,10 @@ mod pace;
 mod peers;
 mod pressure;
 mod profile;
-mod tempo;
 mod usage;
 mod vitals;
 
+pub(crate) use commit_interval::CommitInterval;
 pub(crate) use deadline::Deadline;
 pub(crate) use disk::DiskQueue;
 pub(crate) use overload::Overload;
@@ -26,6 +27,5 @@ pub(crate) use pace::{Holdings, Pace, PacedDrain, Urgency, Work};
 pub(crate) use peers::{Cargo, Peers};
 pub(crate) use pressure::Pressure;
 pub(crate) use profile::Profile;
-pub(crate) use tempo::Tempo;
 pub(crate) use usage::{Load, LoadMessage, Report};
 pub(crate) use vitals::{Mean, Meter, Vitals};

@@ -166,7 +166,7 @@ impl Chain {
         // node that has just failed to store it, or can't even be tried, is let go. Otherwise the log
         // might never be trimmed.
         let is_overdue = self.holds_up_a_drain.has_lasted(WAIT_FOR_NEW_REPLICAS, cx.now.instant);
-        self.draining_keepers(cx).any(|it| !(is_overdue && self.is_unfit(cx, it)))
+        self.draining_replica_nodes(cx).any(|it| !(is_overdue && self.is_unfit(cx, it)))
     }
 
     fn is_unfit(&self, cx: &Context, replica: NodeId) -> bool {
@@ -184,7 +184,7 @@ impl Chain {
 
     /// The draining nodes that dropping the older segments would let go. One that has restarted counts
     /// too: it may have been draining, and is then about to be told again.
-    fn draining_keepers(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+    fn draining_replica_nodes(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         let all = self.record.segments.iter().flat_map(|it| &it.replicas);
         let drains = |it| cx.view.member(it).is_some_and(|it| it.standing == Standing::Draining);
         all.filter(|it| !self.is_replica(it.id)).filter_map(move |listed| {
@@ -259,7 +259,7 @@ impl Chain {
     }
 
     /// The replicas of all segments that the directory lists, or is about to.
-    pub(crate) fn keepers(&self) -> impl Iterator<Item = &ReplicaRecord> {
+    pub(crate) fn replica_nodes(&self) -> impl Iterator<Item = &ReplicaRecord> {
         self.segments().flat_map(|segment| &segment.replicas)
     }
 
@@ -380,7 +380,7 @@ impl Chain {
         let least = if self.unwanted.is_empty() { Urgency::Routine } else { Urgency::Awaited };
         self.urgency = replicas.map(|it| self.urgency_of(cx, it.id)).fold(least, Urgency::min);
 
-        let is_kept = self.draining_keepers(cx).next().is_some();
+        let is_kept = self.draining_replica_nodes(cx).next().is_some();
         self.holds_up_a_drain.note(cx.now.instant, is_kept);
         if self.pending.is_some() || !cx.view.reachable {
             return;
@@ -456,7 +456,7 @@ impl Chain {
                 .linked
                 .iter()
                 .copied()
-                .filter(|it| self.keepers().any(|kept| kept.id == *it))
+                .filter(|it| self.replica_nodes().any(|kept| kept.id == *it))
                 .collect();
         }
         let best = choice::best(cx, &cx.me, |_| true);
@@ -536,7 +536,9 @@ impl Chain {
         self.linked.retain(|it| !silent.contains(it));
         // A third node may reach them, which is better than to hold a drain up.
         let drains = |it: &Member| it.standing == Standing::Draining;
-        if cx.view.reachable && self.keepers().filter_map(|it| cx.view.member(it.id)).any(drains) {
+        if cx.view.reachable
+            && self.replica_nodes().filter_map(|it| cx.view.member(it.id)).any(drains)
+        {
             let now = cx.now.instant;
             for node in cx.random.choose_multiple(silent, cx.config.replicas) {
                 cx.paths.doubt(node, now);

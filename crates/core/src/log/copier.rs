@@ -8,7 +8,7 @@ use super::record::{Payload, Pieces, Record};
 use crate::api::tuning::log::PIECE_BYTES;
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{self, ActorId, Range};
-use crate::stored::Parcel;
+use crate::object_layout::Parcel;
 
 /// Goes through a shard in the order of ids. Each actor's image goes out, and from then on whatever
 /// is logged about it, so the receiver can apply the records just as they come.

@@ -7,7 +7,7 @@ use crate::actor::format8::Anchor;
 use crate::encoding::recode;
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Profile;
-use crate::stored::{Extent, ObjectId};
+use crate::object_layout::{Extent, ObjectId};
 use crate::time::WallTime;
 
 #[derive(Deserialize)]
@@ -79,7 +79,7 @@ impl Place {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::stored;
+    use crate::object_layout;
 
     #[test]
     fn a_sleeper_is_due_by_the_wall_clock_and_sets_no_clock() {
@@ -92,7 +92,7 @@ mod tests {
         else {
             panic!("it has no place")
         };
-        let new = stored::Sleep { due: Some(WallTime(80)), parked: 2, time: WallTime(0) };
-        assert_eq!(place.wake, stored::Wake::Later(new));
+        let new = object_layout::Sleep { due: Some(WallTime(80)), parked: 2, time: WallTime(0) };
+        assert_eq!(place.wake, object_layout::Wake::Later(new));
     }
 }

@@ -116,8 +116,8 @@ fn is_kept_by(writer: &Member, node: &Member) -> bool {
 
 fn holds_up_a_drain(cx: &Context, writer: &Member) -> bool {
     let replicas = writer.record.segments.iter().flat_map(|segment| &segment.replicas);
-    let mut keepers = replicas.filter_map(|it| cx.view.member(cx.view.live_id(&it.name)?));
-    keepers.any(|it| it.id() != writer.id() && !choice::stays(it))
+    let mut replica_nodes = replicas.filter_map(|it| cx.view.member(cx.view.live_id(&it.name)?));
+    replica_nodes.any(|it| it.id() != writer.id() && !choice::stays(it))
 }
 
 fn unwanted_replicas(cx: &Context, writer: NodeId) -> Vec<NodeId> {

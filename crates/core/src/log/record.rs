@@ -10,7 +10,7 @@ use crate::api::tuning::log::PIECE_BYTES;
 use crate::encoding::{Rope, encode_into, stored};
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Profile;
-use crate::stored::{ObjectId, Place};
+use crate::object_layout::{ObjectId, Place};
 
 /// Each checksum covers an actor's id. An index belongs to no actor, so it uses this id.
 pub(crate) const INDEX_SEAL: ActorId = ActorId(0);

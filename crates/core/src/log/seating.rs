@@ -12,7 +12,8 @@ use crate::ids::NodeId;
 pub(super) fn full_nodes(view: &View, writer: NodeId, replicas: usize) -> Vec<NodeId> {
     let ring = Vec::from_iter(view.members().filter(|it| it.standing == Standing::Active));
     let seats = seat(&Vec::from_iter(ring.iter().map(|it| it.zone)), replicas);
-    let own = ring.iter().position(|it| it.id() == writer).map_or(&[][..], |at| &seats.keepers[at]);
+    let own =
+        ring.iter().position(|it| it.id() == writer).map_or(&[][..], |at| &seats.replica_nodes[at]);
     let full = (0..ring.len()).filter(|at| seats.logs[*at] == LOGS_PER_NODE && !own.contains(at));
     full.map(|at| ring[at].id()).collect()
 }
@@ -20,14 +21,14 @@ pub(super) fn full_nodes(view: &View, writer: NodeId, replicas: usize) -> Vec<No
 /// Nodes are named by their places on the ring.
 struct Seats {
     /// For each writer.
-    keepers: Vec<Vec<usize>>,
+    replica_nodes: Vec<Vec<usize>>,
     /// How many each node keeps.
     logs: Vec<usize>,
 }
 
 fn seat<Zone: Copy + Eq>(ring: &[Zone], replicas: usize) -> Seats {
     let nodes = 0..ring.len();
-    let (mut keepers, mut logs) =
+    let (mut replica_nodes, mut logs) =
         (Vec::from_iter(nodes.clone().map(|it| vec![it])), vec![1; ring.len()]);
     for wants_a_new_zone in [true, false] {
         let suits =
@@ -42,14 +43,15 @@ fn seat<Zone: Copy + Eq>(ring: &[Zone], replicas: usize) -> Seats {
                 }
             }
             waiting.retain(|it| {
-                keepers[*it].len() < replicas && open.iter().any(|zone| suits(&keepers[*it], *zone))
+                replica_nodes[*it].len() < replicas
+                    && open.iter().any(|zone| suits(&replica_nodes[*it], *zone))
             });
             if waiting.is_empty() {
                 break;
             }
             for &writer in &waiting {
                 let node = (writer + distance) % ring.len();
-                let kept = &mut keepers[writer];
+                let kept = &mut replica_nodes[writer];
                 if logs[node] < LOGS_PER_NODE && !kept.contains(&node) && suits(kept, ring[node]) {
                     kept.push(node);
                     logs[node] += 1;
@@ -57,7 +59,7 @@ fn seat<Zone: Copy + Eq>(ring: &[Zone], replicas: usize) -> Seats {
             }
         }
     }
-    Seats { keepers, logs }
+    Seats { replica_nodes, logs }
 }
 
 #[cfg(test)]
@@ -72,13 +74,13 @@ mod tests {
         for (seed, sizes) in (0..20).flat_map(|seed| sizes.map(|it| (seed, it))) {
             let mut ring = Vec::from_iter((0..3).flat_map(|zone| vec![zone; sizes[zone]]));
             fastrand::Rng::with_seed(seed).shuffle(&mut ring);
-            let Seats { keepers, logs } = seat(&ring, 3);
+            let Seats { replica_nodes, logs } = seat(&ring, 3);
             assert!(
                 logs.iter().all(|it| *it <= LOGS_PER_NODE)
-                    && keepers.iter().all(|it| it.len() == 3)
+                    && replica_nodes.iter().all(|it| it.len() == 3)
             );
             let zones = |kept: &[usize]| BTreeSet::from_iter(kept.iter().map(|it| ring[*it])).len();
-            let in_all_zones = keepers.iter().filter(|it| zones(it) == 3).count();
+            let in_all_zones = replica_nodes.iter().filter(|it| zones(it) == 3).count();
             assert_eq!(in_all_zones, ring.len().min(sizes[2] * LOGS_PER_NODE), "{sizes:?}");
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::object_layout::ObjectId;
 use crate::peer::log::{Needed, ToLeader, ToReplica};
-use crate::stored::ObjectId;
 
 use super::lease::Lease;
 use super::record::{Pieces, Record};
@@ -548,7 +548,7 @@ mod tests {
             seq: 1,
             acked: 0,
             content: Content::Goodbye,
-            instigator: Default::default(),
+            originator: Default::default(),
             salvaged_from: None,
             may_not_create: false,
         };

@@ -1,6 +1,6 @@
 //! What travels to an actor, and from an actor to the gateways of its clients.
 
-mod instigator;
+mod originator;
 pub(crate) mod resend;
 mod stamp;
 pub(crate) mod standstills;
@@ -15,7 +15,7 @@ use decant_wire::{Address, Binding, Delivery, Failure, Message};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::instigator::Instigator;
+pub(crate) use self::originator::Originator;
 pub(crate) use self::stamp::Stamp;
 use self::views::{Carried, ViewNews, Watching};
 use crate::api::game::Client;
@@ -234,7 +234,7 @@ pub(crate) struct Letter {
     /// The last letter of the stream that the receiver has acknowledged.
     pub(crate) acked: u64,
     pub(crate) content: Content,
-    pub(crate) instigator: Instigator,
+    pub(crate) originator: Originator,
     /// The time that a salvage took its sender back to, if it was written by then.
     pub(crate) salvaged_from: Option<WallTime>,
     /// Whether it is the call of a player who has created too many actors on its receiver's node.
@@ -362,7 +362,7 @@ pub(crate) enum News {
     /// The window is full, so the deliveries from the receipt's on wait for an attach.
     Blocked,
     /// The actor needs to hear no more of a connection's end: it knows of that, or of a newer connection.
-    Farewell,
+    DisconnectNotice,
     /// Its receipts only name the sessions.
     View(ViewNews),
     /// The actor has ignored an attach, whose expired token would give the session these claims.
@@ -436,7 +436,7 @@ impl Mail {
     pub(crate) fn is_for_a_client(&self) -> bool {
         match self {
             Self::Join { .. } | Self::Session(..) | Self::Views(_) => true,
-            Self::Letter { letter, .. } => letter.instigator.player().is_some(),
+            Self::Letter { letter, .. } => letter.originator.player().is_some(),
             _ => false,
         }
     }
@@ -510,7 +510,7 @@ pub(crate) enum Outgoing {
         address: Address,
         effect: EffectId,
         work: Message,
-        instigator: Instigator,
+        originator: Originator,
     },
 }
 

@@ -40,7 +40,7 @@ impl Mail {
             Self::Session(.., SessionMail::Send { stamp, .. }) | Self::EffectDone { stamp, .. } => {
                 stamp.begin_wait(now);
             }
-            Self::Letter { letter, .. } => letter.instigator.stamp.begin_wait(now),
+            Self::Letter { letter, .. } => letter.originator.stamp.begin_wait(now),
             _ => {}
         }
     }
@@ -53,12 +53,12 @@ pub(super) mod with_letter {
     use super::{Deserialize, Letter, Serialize};
 
     pub(crate) fn serialize<S: Serializer>(letter: &Letter, out: S) -> Result<S::Ok, S::Error> {
-        (letter, &letter.instigator.stamp).serialize(out)
+        (letter, &letter.originator.stamp).serialize(out)
     }
 
     pub(crate) fn deserialize<'a, D: Deserializer<'a>>(input: D) -> Result<Letter, D::Error> {
         let (mut letter, stamp): (Letter, _) = Deserialize::deserialize(input)?;
-        letter.instigator.stamp = stamp;
+        letter.originator.stamp = stamp;
         Ok(letter)
     }
 }

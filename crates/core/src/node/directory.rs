@@ -4,10 +4,10 @@ use super::{Node, Stop};
 use crate::api::directory::DirectoryEvent;
 use crate::cluster::electorate::Electorate;
 use crate::cluster::view::Changes;
+use crate::cold_storage::Collector;
 use crate::context::Facts;
 use crate::driver::{Action, RestartReason};
 use crate::ids::NodeId;
-use crate::snapshots::Collector;
 
 impl Node {
     pub(super) fn handle_directory(&mut self, event: DirectoryEvent) {
@@ -25,9 +25,11 @@ impl Node {
                 cx.facts_mut().view.apply(update.entries.iter().cloned())
             }
             DirectoryEvent::Reached(count) => return self.relays.note_reached(cx, count),
-            DirectoryEvent::Glimpsed(glimpse) => {
-                self.glimpses.add(cx, glimpse);
-                return self.glimpses.share(cx, self.chain.keepers().map(|it| it.id));
+            DirectoryEvent::Updated(directory_update) => {
+                self.directory_updates.add(cx, directory_update);
+                return self
+                    .directory_updates
+                    .share(cx, self.chain.replica_nodes().map(|it| it.id));
             }
             DirectoryEvent::Refreshed(request) => {
                 cx.facts_mut().view.refreshed = request;

@@ -146,15 +146,17 @@ impl Membership {
             },
             // A node that stops before the founding throws its disk away, so all replicas must still live.
             Self::Logging(index, origin) if log.committed() >= index => {
-                let keepers = BTreeMap::from_iter(chain.keepers().map(|it| (it.id, &it.name)));
-                if keepers.keys().any(|it| cx.view.is_dead(*it)) && !cx.view.is_founded() {
+                let replica_nodes =
+                    BTreeMap::from_iter(chain.replica_nodes().map(|it| (it.id, &it.name)));
+                if replica_nodes.keys().any(|it| cx.view.is_dead(*it)) && !cx.view.is_founded() {
                     return;
                 }
                 let founded = records::entry(records::FOUNDED.into(), &origin.key);
                 let mut expect = vec![(records::FOUNDED.into(), None)];
                 expect.extend((!origin.is_backup).then(|| (RESTORED.into(), None)));
-                let others =
-                    keepers.into_iter().filter(|(id, _)| *id != cx.me.id && !cx.view.is_dead(*id));
+                let others = replica_nodes
+                    .into_iter()
+                    .filter(|(id, _)| *id != cx.me.id && !cx.view.is_dead(*id));
                 expect.extend(others.map(|(id, name)| records::live(name, id)));
                 let write = vec![founded, origin.shard(cx).entry()];
                 Self::Founding(cx.submit(Txn { expect, write }), origin)

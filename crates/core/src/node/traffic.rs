@@ -5,6 +5,7 @@ use crate::api::directory::DirectoryEvent;
 use crate::api::tuning::actors::IDLE_ATTACHES;
 use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::cluster::routes::Change;
+use crate::cold_storage::delegates;
 use crate::detours;
 use crate::handoff::Parts;
 use crate::ids::{NodeId, Range};
@@ -16,7 +17,6 @@ use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
 use crate::peer::store::{GarbageMessage, GarbageQuestion};
 use crate::peer::{Announcement, Traffic};
-use crate::snapshots::deputies;
 use crate::time::Instant;
 
 impl Node {
@@ -166,11 +166,11 @@ impl Node {
             Traffic::Borrow(message) => self.borrowing.handle(cx, from, message),
             Traffic::Proof(message) => self.proof.handle(cx, from, message),
             Traffic::Liveness(message) => {
-                if let LivenessMessage::Pong(_, bulletin) = &message {
-                    self.proof.hear_of(bulletin.last_object, self.liveness.last_object(from));
+                if let LivenessMessage::Pong(_, gossip) = &message {
+                    self.proof.hear_of(gossip.last_object, self.liveness.last_object(from));
                     self.replan |= self.chain.link_up(from);
-                    if bulletin.position.era == cx.view.position.era {
-                        self.relays.note_reached(cx, bulletin.position.count);
+                    if gossip.position.era == cx.view.position.era {
+                        self.relays.note_reached(cx, gossip.position.count);
                     }
                 }
                 self.liveness.handle(cx, from, message)
@@ -205,15 +205,15 @@ impl Node {
                 collector.handle(member, answer)
             }
             GarbageMessage::Answer { way, member, answer } => {
-                deputies::answer(cx, way, member, answer)
+                delegates::answer(cx, way, member, answer)
             }
             GarbageMessage::Ask { way, onward, question } => {
-                deputies::ask(cx, &[&way[..], &[me]].concat(), &onward, &question);
+                delegates::ask(cx, &[&way[..], &[me]].concat(), &onward, &question);
                 if let (GarbageQuestion::Collect(_), Some(first)) = (&question, way.first()) {
                     collector.note_round(cx, *first);
                 }
                 if let Some(answer) = host.answer_collector(cx, log, question) {
-                    deputies::answer(cx, way, me, answer);
+                    delegates::answer(cx, way, me, answer);
                 }
             }
         }

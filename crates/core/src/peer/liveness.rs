@@ -6,12 +6,12 @@ use crate::api::directory::Position;
 use crate::cluster::clock::Times;
 use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
-use crate::stored::ObjectId;
+use crate::object_layout::ObjectId;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
     Ping(Echo),
-    Pong(Echo, Box<Bulletin>),
+    Pong(Echo, Box<Gossip>),
     Suspect(NodeId),
     /// Answers a suspicion: the sender still hears that node.
     Vouch(NodeId),
@@ -39,7 +39,7 @@ pub(crate) struct Echo(pub(crate) u64);
 
 /// What a node reports about itself in each pong.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Bulletin {
+pub(crate) struct Gossip {
     pub(crate) vitals: Option<Vitals>,
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     pub(crate) reaches_directory: bool,

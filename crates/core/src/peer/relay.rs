@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::directory::{Glimpse, Update};
+use crate::api::directory::{DirectoryUpdate, Update};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum RelayMessage {
@@ -12,5 +12,5 @@ pub(crate) enum RelayMessage {
     /// The sender wants no more of them.
     Leave,
     /// The receiver keeps a replica of the sender's log, and is to remember this in case the directory is lost.
-    Glimpse(Glimpse),
+    DirectoryUpdate(DirectoryUpdate),
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ActorId, NodeId};
-use crate::stored::{Extent, ObjectId};
+use crate::object_layout::{Extent, ObjectId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum GarbageMessage {

@@ -11,11 +11,11 @@ use super::state::RecoveredState;
 use crate::actor::{Setup, fold_all_but_fallback};
 use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
 use crate::api::work::{JobId, Lane};
+use crate::cold_storage::Fetcher;
 use crate::context::Context;
 use crate::ids::ActorId;
 use crate::jobs::{Errand, Fetched, Folded, JobResult};
-use crate::snapshots::Fetcher;
-use crate::stored::Image;
+use crate::object_layout::Image;
 
 #[derive(Default)]
 enum Step {

@@ -8,7 +8,7 @@ use crate::api::operator::Notice;
 use crate::api::tuning::objects::{OUTAGE_RULED_OUT, STORE_AWAY_AFTER};
 use crate::context::Context;
 use crate::log::INDEX_SEAL;
-use crate::stored::{ObjectId, unseal};
+use crate::object_layout::{ObjectId, unseal};
 use crate::time::Instant;
 
 pub(super) struct IndexRead {

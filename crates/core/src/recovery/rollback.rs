@@ -15,9 +15,9 @@ use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::recovery::WAIT_FOR_SEALS;
 use crate::context::Context;
 use crate::ids::NodeId;
+use crate::object_layout::{ObjectId, PREFIX};
 use crate::peer::Traffic;
 use crate::peer::log::ToReplica;
-use crate::stored::{ObjectId, PREFIX};
 use crate::time::Instant;
 
 /// Asks every node how far it knows the log to be committed.

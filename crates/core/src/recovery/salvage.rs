@@ -13,7 +13,7 @@ use crate::actor::Setup;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::context::{Budget, Context};
 use crate::ids::NodeId;
-use crate::stored::{ObjectId, PREFIX};
+use crate::object_layout::{ObjectId, PREFIX};
 
 enum Step {
     Log(Reading),

@@ -62,7 +62,7 @@ pub(super) fn coordinator(
 /// the first nodes to be ready don't take on the recoveries of all.
 pub(super) fn surviving_keeper(view: &View, dead: &Member) -> Option<NodeId> {
     next_run(view, dead.identity()).filter(|run| are_many_dead(view) && !run.is_working())?;
-    dead.keepers().find(|it| view.member(*it).is_some_and(Member::is_working))
+    dead.replica_nodes().find(|it| view.member(*it).is_some_and(Member::is_working))
 }
 
 /// The nodes that should get a dead node's shards.

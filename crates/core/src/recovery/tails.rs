@@ -7,11 +7,11 @@
 
 use crate::api::tuning::objects::OBJECT_BYTES;
 use crate::api::work::{JobId, Lane};
+use crate::cold_storage::Upload;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::jobs::{JobResult, Packed};
-use crate::snapshots::Upload;
-use crate::stored::{Item, ObjectId, Packer, Place};
+use crate::object_layout::{Item, ObjectId, Packer, Place};
 
 use super::state::RecoveredState;
 

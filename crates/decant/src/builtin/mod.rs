@@ -2,6 +2,6 @@
 //!
 //! Their states and messages are stored, so they may change only as a game's may without a new version.
 
-pub(crate) mod desk;
+pub(crate) mod deduplicator;
 pub(crate) mod jobs;
 pub(crate) mod part;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use decant_core::api::directory::{DirectoryEvent, Glimpse, Outcome, Txn};
+use decant_core::api::directory::{DirectoryEvent, DirectoryUpdate, Outcome, Txn};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Asker, Shared, lock};
@@ -98,12 +98,14 @@ async fn commit<S: Store>(store: &S, shared: &Shared, txn: Txn) -> Result<Outcom
             (Outcome::Lost(values.clone()), values)
         }
     };
-    let glimpse = Glimpse { era: mark.lineage.id(), count: committed.count, whole, entries };
-    if !shared.learn(&mark.lineage, |memory| memory.note_glimpse(glimpse.clone())) {
+    let directory_update =
+        DirectoryUpdate { era: mark.lineage.id(), count: committed.count, whole, entries };
+    if !shared.learn(&mark.lineage, |memory| memory.note_directory_update(directory_update.clone()))
+    {
         return Err(unsound());
     }
     if whole || !is_a_look {
-        shared.emit(DirectoryEvent::Glimpsed(glimpse));
+        shared.emit(DirectoryEvent::Updated(directory_update));
     }
     Ok(outcome)
 }

@@ -15,7 +15,7 @@ use std::{
 };
 
 use decant_core::api::directory::{
-    DirectoryEvent, Glimpse, LAST_LIFT, Outcome, Refresh, Txn, TxnId, Update,
+    DirectoryEvent, DirectoryUpdate, LAST_LIFT, Outcome, Refresh, Txn, TxnId, Update,
 };
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
@@ -167,10 +167,10 @@ impl Directory {
     }
 
     /// Keeps what another node has seen, for [`recover`](crate::recover).
-    pub fn remember(&self, glimpse: Glimpse) {
+    pub fn remember(&self, directory_update: DirectoryUpdate) {
         let lineage = self.shared.memory().mark.clone().map(|mark| mark.lineage);
-        if let Some(lineage) = lineage.filter(|it| it.id() == glimpse.era) {
-            self.shared.learn(&lineage, |memory| memory.note_glimpse(glimpse));
+        if let Some(lineage) = lineage.filter(|it| it.id() == directory_update.era) {
+            self.shared.learn(&lineage, |memory| memory.note_directory_update(directory_update));
         }
     }
 

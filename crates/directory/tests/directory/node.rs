@@ -128,7 +128,7 @@ impl Node {
                 self.keys = keys.into_iter().collect();
                 self.history.push(self.keys.clone());
             }
-            DirectoryEvent::Glimpsed(_) => {}
+            DirectoryEvent::Updated(_) => {}
             DirectoryEvent::Reached(count) => self.reached = count,
             DirectoryEvent::Refreshed(request) => self.refreshed = request,
             DirectoryEvent::Changed(update) => {

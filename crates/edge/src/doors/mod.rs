@@ -30,7 +30,7 @@ use self::{
     worker::{Job, Report, Worker},
 };
 use crate::{
-    DoorConfig, DoorsUnavailable, EdgeEvent, Wings,
+    DoorConfig, DoorsUnavailable, EdgeEvent, Partitions,
     connection::Table,
     kernel::{
         netlink, repair,
@@ -96,7 +96,7 @@ impl Doors {
     }
 
     /// Steers the packets that have come, once in a pass, and hears the worker.
-    pub(crate) fn poll(&mut self, first: &mut Table, others: &mut dyn Wings) {
+    pub(crate) fn poll(&mut self, first: &mut Table, others: &mut dyn Partitions) {
         let table = &mut Tables { first, others };
         if mem::take(&mut self.has_reports) {
             for (ownership, report) in self.worker.reports() {
@@ -172,7 +172,7 @@ impl Doors {
         ownership: Ownership,
         action: DoorAction,
         first: &mut Table,
-        others: &mut dyn Wings,
+        others: &mut dyn Partitions,
     ) {
         let (address, table) = (ownership.door.0, &mut Tables { first, others });
         if action == DoorAction::Open

@@ -1,4 +1,4 @@
-//! The connections of all wings, as the doors see them.
+//! The connections of all partitions, as the doors see them.
 
 use std::{
     net::SocketAddrV4,
@@ -10,15 +10,15 @@ use bytes::Bytes;
 use decant_core::ids::ConnectionId;
 
 use crate::{
-    Wings,
+    Partitions,
     connection::{Dormant, Movability, Table},
-    wing_of,
+    partition_of,
 };
 
-/// What concerns no single connection is done by the first wing's table, to which this dereferences.
+/// What concerns no single connection is done by the first partition's table, to which this dereferences.
 pub(crate) struct Tables<'a> {
     pub(crate) first: &'a mut Table,
-    pub(crate) others: &'a mut dyn Wings,
+    pub(crate) others: &'a mut dyn Partitions,
 }
 
 impl Deref for Tables<'_> {
@@ -36,15 +36,15 @@ impl DerefMut for Tables<'_> {
 }
 
 impl Tables<'_> {
-    /// Each change to another wing may have to wait for that one's pass to end.
-    fn wing(&mut self, number: usize) -> &mut Table {
+    /// Each change to another partition may have to wait for that one's pass to end.
+    fn partition(&mut self, number: usize) -> &mut Table {
         if number == 0 { self.first } else { &mut self.others.lend(number).table }
     }
 
-    /// The connections of a door, with their clients' addresses, wing by wing.
+    /// The connections of a door, with their clients' addresses, partition by partition.
     pub(super) fn at_door(&mut self, door: SocketAddrV4) -> Vec<(ConnectionId, SocketAddrV4)> {
         let mut all = Vec::new();
-        (0..self.wings()).for_each(|number| all.extend(self.wing(number).at_door(door)));
+        (0..self.partitions()).for_each(|number| all.extend(self.partition(number).at_door(door)));
         all
     }
 
@@ -52,26 +52,26 @@ impl Tables<'_> {
     /// that, it gets them by itself from now on.
     pub(super) fn note_passage(&mut self, door: SocketAddrV4, until: Option<Instant>) {
         if self.is_passage_late(door, Instant::now()) {
-            (0..self.wings()).for_each(|number| self.wing(number).excuse_silence(door));
+            (0..self.partitions()).for_each(|number| self.partition(number).excuse_silence(door));
         }
         self.set_passage(door, until);
     }
 
     pub(super) fn movability(&mut self, id: ConnectionId, is_overdue: bool) -> Movability {
-        self.wing(wing_of(id)).movability(id, is_overdue)
+        self.partition(partition_of(id)).movability(id, is_overdue)
     }
 
     pub(super) fn tag(&mut self, id: ConnectionId) -> Option<u32> {
-        self.wing(wing_of(id)).tag(id)
+        self.partition(partition_of(id)).tag(id)
     }
 
     pub(super) fn still(&mut self, id: ConnectionId) {
-        self.wing(wing_of(id)).still(id);
+        self.partition(partition_of(id)).still(id);
     }
 
-    /// If the connection is lost, the first wing reports that, since it must follow the report of the batch.
+    /// If the connection is lost, the first partition reports that, since it must follow the report of the batch.
     pub(super) fn freeze(&mut self, id: ConnectionId) -> Option<Bytes> {
-        let table = self.wing(wing_of(id));
+        let table = self.partition(partition_of(id));
         let (before, image) = (table.events.len(), table.freeze(id));
         let lost = table.events.split_off(before);
         self.events.extend(lost);
@@ -79,16 +79,16 @@ impl Tables<'_> {
     }
 
     pub(super) fn thaw(&mut self, id: ConnectionId, image: Option<Bytes>) {
-        self.wing(wing_of(id)).thaw(id, image);
+        self.partition(partition_of(id)).thaw(id, image);
     }
 
-    /// Gives each an id in the wing that its tag selects, and keeps their order.
+    /// Gives each an id in the partition that its tag selects, and keeps their order.
     pub(super) fn reserve(&mut self, batch: Vec<Dormant>) -> Vec<(ConnectionId, Dormant)> {
         let mut batch = Vec::from_iter(batch.into_iter().map(|one| (ConnectionId(0), one)));
-        for number in 0..self.wings() {
+        for number in 0..self.partitions() {
             for (id, one) in &mut batch {
-                if self.wing_for(one.tag) == number {
-                    *id = self.wing(number).reserve();
+                if self.partition_for(one.tag) == number {
+                    *id = self.partition(number).reserve();
                 }
             }
         }
@@ -96,15 +96,15 @@ impl Tables<'_> {
     }
 
     pub(super) fn wake(&mut self, mut batch: Vec<(ConnectionId, Dormant)>) {
-        batch.sort_by_key(|(id, _)| wing_of(*id));
-        batch.into_iter().for_each(|(id, one)| self.wing(wing_of(id)).wake(id, one));
+        batch.sort_by_key(|(id, _)| partition_of(*id));
+        batch.into_iter().for_each(|(id, one)| self.partition(partition_of(id)).wake(id, one));
     }
 
     pub(super) fn free_reserved(&mut self, id: ConnectionId) {
-        self.wing(wing_of(id)).free_reserved(id);
+        self.partition(partition_of(id)).free_reserved(id);
     }
 
     pub(super) fn abandon(&mut self, id: ConnectionId) {
-        self.wing(wing_of(id)).abandon(id);
+        self.partition(partition_of(id)).abandon(id);
     }
 }

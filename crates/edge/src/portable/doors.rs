@@ -5,7 +5,7 @@ use std::{io, ops::Range, time::Instant};
 use decant_core::api::door::{DoorAction, Ownership};
 use mio::Token;
 
-use crate::{DoorConfig, DoorsUnavailable, Wings, connection::Table};
+use crate::{DoorConfig, DoorsUnavailable, Partitions, connection::Table};
 
 pub(crate) enum Doors {}
 
@@ -21,7 +21,7 @@ impl Doors {
 
     pub(crate) fn note(&mut self, _: Token) {}
 
-    pub(crate) fn poll(&mut self, _: &mut Table, _: &mut dyn Wings) {}
+    pub(crate) fn poll(&mut self, _: &mut Table, _: &mut dyn Partitions) {}
 
     pub(crate) fn flush(&mut self, _: &mut Table, _: Instant) {}
 
@@ -29,5 +29,12 @@ impl Doors {
         None
     }
 
-    pub(crate) fn act(&mut self, _: Ownership, _: DoorAction, _: &mut Table, _: &mut dyn Wings) {}
+    pub(crate) fn act(
+        &mut self,
+        _: Ownership,
+        _: DoorAction,
+        _: &mut Table,
+        _: &mut dyn Partitions,
+    ) {
+    }
 }

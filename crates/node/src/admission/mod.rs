@@ -20,8 +20,8 @@ use std::{
 use decant_core::api::{config::Identity, directory::DirectoryEvent};
 use decant_core::driver::Event;
 use decant_directory::Directory;
+use decant_log_files::EarlierBatches;
 use decant_schema::Schema;
-use decant_store::EarlierBatches;
 use tokio::{sync::Notify, time::sleep};
 
 pub(crate) use self::snapshots::SnapshotStore;
@@ -55,7 +55,7 @@ impl Gate {
             DirectoryEvent::Changed(update) if !update.entries.iter().any(is_call) => {}
             DirectoryEvent::Outcome(..)
             | DirectoryEvent::Reached(_)
-            | DirectoryEvent::Glimpsed(_) => {}
+            | DirectoryEvent::Updated(_) => {}
             _ => self.roll_call.notify_one(),
         }
         match &mut *self.held() {

@@ -15,8 +15,8 @@ use decant_core::{
     ids::{Index, NodeId},
 };
 use decant_directory::Directory;
-use decant_objects::Objects;
-use decant_store::EarlierBatches;
+use decant_log_files::EarlierBatches;
+use decant_object_store::Objects;
 use serde::Deserialize;
 use tokio::{
     runtime::Handle,

@@ -1,4 +1,4 @@
-//! The thread that does the gateway's routine work for a busy node, and the line in which the wings' batches
+//! The thread that does the gateway's routine work for a busy node, and the line in which the partitions' batches
 //! wait for it.
 //!
 //! A quiet node's batches go straight to the loop, which spares them a thread's wake-up each way. Whichever way

@@ -1,9 +1,9 @@
-//! Calls by HTTP. To the gateway each is a plain client, which asks its [desk](decant_core::api::calls) once.
+//! Calls by HTTP. To the gateway each is a plain client, which asks its [deduplicator](decant_core::api::calls) once.
 
 use bytes::Bytes;
 use decant_core::api::{
     access::Refused,
-    calls::{Call, IdempotencyKey, Outcome, desk_of},
+    calls::{Call, IdempotencyKey, Outcome, deduplicator_of},
     client::ClientEvent,
     tuning::calls::MAX_KEY_BYTES,
 };
@@ -76,7 +76,7 @@ impl<'a> Request<'a> {
     }
 
     /// Takes the login that the token has earned. If that covers the actor, the connection joins its
-    /// desk, and may join nothing else.
+    /// deduplicator, and may join nothing else.
     pub(super) fn open(
         &self,
         mut opened: ClientEvent,
@@ -88,7 +88,8 @@ impl<'a> Request<'a> {
             return Err((Refused::NotCovered, why));
         }
         let any = connection.0.to_le_bytes();
-        let actor = desk_of(&grant.subject, grant.backend, self.key.map_or(&any, str::as_bytes));
+        let actor =
+            deduplicator_of(&grant.subject, grant.backend, self.key.map_or(&any, str::as_bytes));
         grant.actors = vec![actor.to_string()];
         let join = ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None };
         Ok([opened, ClientEvent::Frame(join)])

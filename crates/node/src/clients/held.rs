@@ -18,12 +18,12 @@ use crate::tuning::clients::{FRAME_BYTES, MOST_HELD_BYTES};
 #[derive(Default)]
 pub(super) struct Held {
     messages: FxHashMap<ConnectionId, Vec<(Kind, Bytes)>>,
-    /// Those of all wings.
+    /// Those of all partitions.
     bytes: Arc<AtomicUsize>,
 }
 
 impl Held {
-    pub(super) fn add_wing(&self) -> Self {
+    pub(super) fn add_partition(&self) -> Self {
         Self { messages: FxHashMap::default(), bytes: self.bytes.clone() }
     }
 

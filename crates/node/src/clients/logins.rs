@@ -77,7 +77,7 @@ impl Logins {
         Self { verifier, trust, wishes, is_down, waiting: Vec::new(), decided: Vec::new() }
     }
 
-    pub(super) fn add_wing(&self) -> Self {
+    pub(super) fn add_partition(&self) -> Self {
         Self::new(self.verifier.clone(), self.trust.clone(), self.wishes.clone())
     }
 

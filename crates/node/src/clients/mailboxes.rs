@@ -1,4 +1,4 @@
-//! How commands reach a wing, and how its thread learns of them.
+//! How commands reach a partition, and how its thread learns of them.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ pub(crate) type Commands = Arc<Mailboxes>;
 #[derive(Clone, Copy)]
 pub(super) enum Call {
     Serve(usize),
-    /// The wings are spread over more or fewer threads now.
+    /// The partitions are spread over more or fewer threads now.
     Respread,
     Stop,
 }
@@ -22,7 +22,7 @@ pub(super) enum Call {
 pub(crate) struct Mailboxes {
     /// Commands travel in small lists, each of which is freed once it is carried out. One list for all would
     /// keep the room of its longest burst.
-    of_wings: Vec<Mutex<Vec<Vec<EdgeCommand>>>>,
+    of_partitions: Vec<Mutex<Vec<Vec<EdgeCommand>>>>,
     of_threads: Vec<Queue<Call>>,
     pub(super) spread: Spread,
     pub(super) beat: Mutex<Beat>,
@@ -31,41 +31,45 @@ pub(crate) struct Mailboxes {
 impl Mailboxes {
     pub(super) fn new(of_threads: Vec<Queue<Call>>, least_threads: usize, beat: Beat) -> Self {
         Self {
-            of_wings: of_threads.iter().map(|_| Mutex::default()).collect(),
+            of_partitions: of_threads.iter().map(|_| Mutex::default()).collect(),
             spread: Spread::new(least_threads, of_threads.len()),
             of_threads,
             beat: Mutex::new(beat),
         }
     }
 
-    pub(super) fn wings(&self) -> usize {
-        self.of_wings.len()
+    pub(super) fn partitions(&self) -> usize {
+        self.of_partitions.len()
     }
 
     pub(crate) fn post_to_all(&self, command: impl Fn() -> EdgeCommand) {
-        (0..self.wings()).rev().for_each(|wing| self.post(wing, command()));
+        (0..self.partitions()).rev().for_each(|partition| self.post(partition, command()));
     }
 
-    pub(super) fn post(&self, wing: usize, command: EdgeCommand) {
-        self.leave(wing, [vec![command]]);
-        self.call_attendant(wing);
+    pub(super) fn post(&self, partition: usize, command: EdgeCommand) {
+        self.leave(partition, [vec![command]]);
+        self.call_attendant(partition);
     }
 
     /// Adds commands, and calls nobody.
-    pub(super) fn leave(&self, wing: usize, bundles: impl IntoIterator<Item = Vec<EdgeCommand>>) {
-        self.of_wings[wing].lock().extend(bundles);
+    pub(super) fn leave(
+        &self,
+        partition: usize,
+        bundles: impl IntoIterator<Item = Vec<EdgeCommand>>,
+    ) {
+        self.of_partitions[partition].lock().extend(bundles);
     }
 
-    pub(super) fn take(&self, wing: usize) -> Vec<Vec<EdgeCommand>> {
-        std::mem::take(&mut *self.of_wings[wing].lock())
+    pub(super) fn take(&self, partition: usize) -> Vec<Vec<EdgeCommand>> {
+        std::mem::take(&mut *self.of_partitions[partition].lock())
     }
 
-    pub(super) fn call_attendant(&self, wing: usize) {
-        self.of_threads[self.spread.attendant(wing)].post(Call::Serve(wing));
+    pub(super) fn call_attendant(&self, partition: usize) {
+        self.of_threads[self.spread.attendant(partition)].post(Call::Serve(partition));
     }
 
-    pub(super) fn call_own_thread(&self, wing: usize) {
-        self.of_threads[wing].post(Call::Serve(wing));
+    pub(super) fn call_own_thread(&self, partition: usize) {
+        self.of_threads[partition].post(Call::Serve(partition));
     }
 
     pub(super) fn call_all(&self, call: Call) {

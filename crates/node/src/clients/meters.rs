@@ -24,18 +24,18 @@ use rustc_hash::FxHashMap;
 
 use super::logins::Refusal;
 use crate::clock::Clock;
-use crate::tuning::clients::{LOGIN_PERIOD, LOGINS_PER_CONNECTION, MOST_WINGS};
+use crate::tuning::clients::{LOGIN_PERIOD, LOGINS_PER_CONNECTION, MOST_PARTITIONS};
 
 /// The node's connections are counted by the clones of one of these.
 #[derive(Clone, Default)]
 pub(super) struct Place(Arc<()>);
 
-/// What all wings share.
+/// What all partitions share.
 #[derive(Default)]
 struct Subjects {
     logins: Mutex<Buckets>,
-    /// They are divided as the wings divide the subjects, so a thread rarely meets another here.
-    bytes: [Apart; MOST_WINGS],
+    /// They are divided as the partitions divide the subjects, so a thread rarely meets another here.
+    bytes: [Apart; MOST_PARTITIONS],
 }
 
 /// It has its lines of the cache to itself.
@@ -73,7 +73,7 @@ impl Meters {
         Self { limits, most_connections, meters, places, subjects, slowed, start: Instant::now() }
     }
 
-    pub(super) fn add_wing(&self) -> Self {
+    pub(super) fn add_partition(&self) -> Self {
         let (places, subjects) = (self.places.clone(), self.subjects.clone());
         Self { places, subjects, meters: FxHashMap::default(), slowed: BTreeSet::new(), ..*self }
     }
@@ -150,7 +150,7 @@ impl Meters {
         let (subject, backend) = (meter.payer.at(Clock::corrected_wall()), meter.payer.backend);
         let rate = Rate::per_second(self.limits.of(backend).bytes_per_second);
         let Apart(buckets) =
-            &self.subjects.bytes[(usize::from(subject.lot()) * MOST_WINGS) >> u8::BITS];
+            &self.subjects.bytes[(usize::from(subject.lot()) * MOST_PARTITIONS) >> u8::BITS];
         let debt = buckets.lock().take(subject, bytes as u64, rate, time);
         meter.paid_at = now + debt;
         (!debt.is_zero()).then_some(debt)

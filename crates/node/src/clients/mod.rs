@@ -3,9 +3,9 @@
 //! System calls and TLS for clients are over half of a node's work. Apart from the event loop, they
 //! neither wait for a turn nor delay a commit, and a ping is answered however busy the actors are.
 //!
-//! The connections are divided by their subjects, with about one `wing` for each core. Each wing has a `thread`,
-//! but any thread may serve any wing, and while there is little to do the first serves all (`spread`). The loop
-//! and a wing trade batches through two queues, each of which keeps its order. On a busy node the gateway's
+//! The connections are divided by their subjects, with about one `partition` for each core. Each partition has a `thread`,
+//! but any thread may serve any partition, and while there is little to do the first serves all (`spread`). The loop
+//! and a partition trade batches through two queues, each of which keeps its order. On a busy node the gateway's
 //! `assistant` stands between them.
 
 mod assistant;
@@ -15,12 +15,12 @@ mod logins;
 mod mailboxes;
 mod meters;
 mod outboxes;
+mod partition;
 mod pulse;
 mod reading;
 mod spread;
 mod thread;
 mod translator;
-mod wing;
 
 use std::{
     sync::Arc,
@@ -57,7 +57,7 @@ pub(crate) enum EdgeCommand {
     ReadOn(ConnectionId),
     /// The loop had asked for so many of the doors' actions before the commands that follow.
     After(u64),
-    /// The first wing passes a connection on.
+    /// The first partition passes a connection on.
     Admitted(Box<Admitted>),
     RefuseClients,
     CloseEntrance(Option<Duration>),

@@ -1,12 +1,12 @@
-//! Gathers one thread's commands for the wings, until its pass ends.
+//! Gathers one thread's commands for the partitions, until its pass ends.
 
-use decant_edge::wing_of;
+use decant_edge::partition_of;
 
 use super::{Commands, EdgeCommand};
 use crate::tuning::clients::{COMMANDS_PER_BUNDLE, COMMANDS_WORTH_A_THREAD};
 
 pub(super) struct Outboxes {
-    of_wings: Vec<Outbox>,
+    of_partitions: Vec<Outbox>,
     /// Only the loop has any. The commands of its assistant come after the count that the loop told last.
     door_actions: u64,
     commands: Commands,
@@ -18,7 +18,7 @@ struct Outbox {
     bundles: Vec<Vec<EdgeCommand>>,
     pending: Vec<EdgeCommand>,
     count: usize,
-    /// The count of the doors' actions that the wing was last told.
+    /// The count of the doors' actions that the partition was last told.
     after: u64,
 }
 
@@ -44,49 +44,51 @@ impl Outbox {
 
 impl Outboxes {
     pub(super) fn new(commands: Commands) -> Self {
-        let of_wings = (0..commands.wings()).map(|_| Outbox::default()).collect();
-        Self { of_wings, door_actions: 0, commands }
+        let of_partitions = (0..commands.partitions()).map(|_| Outbox::default()).collect();
+        Self { of_partitions, door_actions: 0, commands }
     }
 
     pub(super) fn push(&mut self, command: EdgeCommand) {
         match command {
             EdgeCommand::Client(connection, _) => {
-                let outbox = &mut self.of_wings[wing_of(connection)];
+                let outbox = &mut self.of_partitions[partition_of(connection)];
                 if std::mem::replace(&mut outbox.after, self.door_actions) != self.door_actions {
                     outbox.push(EdgeCommand::After(self.door_actions));
                 }
                 outbox.push(command);
             }
-            EdgeCommand::ReadOn(connection) => self.of_wings[wing_of(connection)].push(command),
+            EdgeCommand::ReadOn(connection) => {
+                self.of_partitions[partition_of(connection)].push(command)
+            }
             EdgeCommand::HoldLargeMessages(holds) => {
-                let outboxes = self.of_wings.iter_mut();
+                let outboxes = self.of_partitions.iter_mut();
                 outboxes.for_each(|it| it.push(EdgeCommand::HoldLargeMessages(holds)));
             }
             _ => {
                 self.door_actions += u64::from(matches!(command, EdgeCommand::Door(..)));
-                self.of_wings[0].push(command);
+                self.of_partitions[0].push(command);
             }
         }
     }
 
-    /// Puts the commands on their way. The first wing gets its own last, so that a door that freezes a
+    /// Puts the commands on their way. The first partition gets its own last, so that a door that freezes a
     /// connection finds all that was sent to it.
     pub(super) fn leave(&mut self) {
-        for (wing, outbox) in self.of_wings.iter_mut().enumerate().rev() {
+        for (partition, outbox) in self.of_partitions.iter_mut().enumerate().rev() {
             if outbox.count > 0 {
                 outbox.bundle();
-                self.commands.leave(wing, outbox.bundles.drain(..));
+                self.commands.leave(partition, outbox.bundles.drain(..));
             }
         }
     }
 
     /// Wakes the threads for the commands that it has left.
     pub(super) fn call(&mut self) {
-        for (wing, outbox) in self.of_wings.iter_mut().enumerate() {
+        for (partition, outbox) in self.of_partitions.iter_mut().enumerate() {
             match std::mem::take(&mut outbox.count) {
                 0 => {}
-                1..COMMANDS_WORTH_A_THREAD => self.commands.call_attendant(wing),
-                _ => self.commands.call_own_thread(wing),
+                1..COMMANDS_WORTH_A_THREAD => self.commands.call_attendant(partition),
+                _ => self.commands.call_own_thread(partition),
             }
         }
     }

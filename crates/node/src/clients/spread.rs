@@ -1,4 +1,4 @@
-//! Over how many threads the wings are spread.
+//! Over how many threads the partitions are spread.
 //!
 //! Each thread that takes part is woken twice for each commit, which costs more than a few messages do. So a node
 //! doubles their number while they are busy, and halves it when they have little to do.
@@ -11,20 +11,20 @@ use std::{
 use parking_lot::Mutex;
 
 use crate::tuning::clients::{
-    BUSY_THREAD, COUNTED_FOR, MOST_WINGS, SHORT_PASS, THREADS_WORTH_AN_ASSISTANT,
+    BUSY_THREAD, COUNTED_FOR, MOST_PARTITIONS, SHORT_PASS, THREADS_WORTH_AN_ASSISTANT,
 };
 
 /// A power of two, and no more than there are cores: further threads would only take the loop's and the
 /// workers' shares of those. Of two cores, one is the loop's.
-pub(super) fn wings_for(cores: usize) -> usize {
-    if cores <= 2 { 1 } else { 1 << cores.min(MOST_WINGS).ilog2() }
+pub(super) fn partitions_for(cores: usize) -> usize {
+    if cores <= 2 { 1 } else { 1 << cores.min(MOST_PARTITIONS).ilog2() }
 }
 
 pub(super) struct Spread {
-    /// These are powers of two, so each thread attends as many wings.
+    /// These are powers of two, so each thread attends as many partitions.
     least: usize,
     threads: AtomicUsize,
-    wings: usize,
+    partitions: usize,
     counted: Mutex<Counted>,
 }
 
@@ -42,13 +42,13 @@ impl Counted {
 }
 
 impl Spread {
-    pub(super) fn new(least: usize, wings: usize) -> Self {
-        assert!(wings.is_power_of_two(), "{wings} wings can't be spread evenly");
-        let least = least.min(wings).next_power_of_two();
+    pub(super) fn new(least: usize, partitions: usize) -> Self {
+        assert!(partitions.is_power_of_two(), "{partitions} partitions can't be spread evenly");
+        let least = least.min(partitions).next_power_of_two();
         Self {
             least,
             threads: least.into(),
-            wings,
+            partitions,
             counted: Mutex::new(Counted::new(Instant::now())),
         }
     }
@@ -61,9 +61,9 @@ impl Spread {
         self.threads() >= THREADS_WORTH_AN_ASSISTANT
     }
 
-    /// The thread that watches this wing's sockets and deadlines.
-    pub(super) fn attendant(&self, wing: usize) -> usize {
-        wing % self.threads()
+    /// The thread that watches this partition's sockets and deadlines.
+    pub(super) fn attendant(&self, partition: usize) -> usize {
+        partition % self.threads()
     }
 
     /// Returns whether the spread has changed. A pass that only waited for a core doesn't count, since more
@@ -80,7 +80,7 @@ impl Spread {
         *counted = Counted::new(now);
         // Half as many are then well below the mark, so one step doesn't call for the step back.
         let threads = match busy {
-            BUSY_THREAD.. => self.wings.min(before * 2),
+            BUSY_THREAD.. => self.partitions.min(before * 2),
             _ if busy < BUSY_THREAD / 3.0 => self.least.max(before / 2),
             _ => before,
         };
@@ -93,8 +93,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_node_has_no_more_wings_than_cores() {
-        assert_eq!([1, 2, 3, 4, 6, 7, 8, 64].map(wings_for), [1, 1, 2, 4, 4, 4, 8, 8]);
+    fn a_node_has_no_more_partitions_than_cores() {
+        assert_eq!([1, 2, 3, 4, 6, 7, 8, 64].map(partitions_for), [1, 1, 2, 4, 4, 4, 8, 8]);
     }
 
     #[test]

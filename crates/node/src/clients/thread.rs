@@ -1,4 +1,4 @@
-//! A thread that serves wings: those that it attends, and any that it is called to.
+//! A thread that serves partitions: those that it attends, and any that it is called to.
 
 use std::{
     io, mem,
@@ -18,10 +18,10 @@ use super::{
     assistant::Line,
     mailboxes::{Call, Mailboxes},
     outboxes::Outboxes,
+    partition::{Harvest, Partition, Shared},
     pulse::Pulse,
     reading::Reading,
-    spread::wings_for,
-    wing::{Harvest, Shared, Wing},
+    spread::partitions_for,
 };
 use crate::tuning::clients::{LONGEST_SLEEP, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_WAIT};
 use crate::tuning::event_loop::EVENTS_PER_LOOK;
@@ -33,7 +33,7 @@ use crate::{
     stalls::Stopwatch,
 };
 
-/// The tokens after these stand for the wings that a thread attends.
+/// The tokens after these stand for the partitions that a thread attends.
 pub(crate) const SOCKET_TOKENS: Range<usize> = 0..1 << 32;
 
 /// The threads, before they start.
@@ -45,15 +45,16 @@ pub(crate) struct ClientThreads {
 impl ClientThreads {
     pub(crate) fn new(config: &Config) -> io::Result<Self> {
         let settings = config.settings();
-        let wings = if cfg!(linux) { wings_for(settings.workers) } else { 1 };
-        let sleepers: Vec<_> = (0..wings).map(|_| Sleeper::new()).collect::<io::Result<_>>()?;
+        let partitions = if cfg!(linux) { partitions_for(settings.workers) } else { 1 };
+        let sleepers: Vec<_> =
+            (0..partitions).map(|_| Sleeper::new()).collect::<io::Result<_>>()?;
         let queues = sleepers.iter().map(|it| it.queue.clone()).collect();
         let (least, beat) =
             (config.protocol.least_socket_threads.unwrap_or(1), reading(config).beat);
         Ok(Self { sleepers, commands: Arc::new(Mailboxes::new(queues, least, beat)) })
     }
 
-    /// Where the first wing registers its sockets, with [`SOCKET_TOKENS`].
+    /// Where the first partition registers its sockets, with [`SOCKET_TOKENS`].
     pub(crate) fn registry(&self) -> &Registry {
         self.sleepers[0].registry()
     }
@@ -71,17 +72,17 @@ impl ClientThreads {
         inbox: Inbox,
     ) -> io::Result<Clients> {
         let Self { sleepers, commands } = self;
-        let mut wings = vec![Wing::new(0, first, None)];
+        let mut partitions = vec![Partition::new(0, first, None)];
         for number in 1..sleepers.len() {
             let poll = Poll::new()?;
-            let translator = wings[0].translator.add_wing(poll.registry())?;
-            wings.push(Wing::new(number, translator, Some(poll)));
+            let translator = partitions[0].translator.add_partition(poll.registry())?;
+            partitions.push(Partition::new(number, translator, Some(poll)));
         }
         let pulse = Pulse::new(config.settings().failure_timeout);
         let line = Arc::new(Line::new(assistant, inbox.clone()));
         let shared = Arc::new(Shared {
             line: line.clone(),
-            wings: wings.into_iter().map(FairMutex::new).collect(),
+            partitions: partitions.into_iter().map(FairMutex::new).collect(),
             commands: commands.clone(),
             inbox: inbox.clone(),
             untaken: Arc::default(),
@@ -102,7 +103,7 @@ impl ClientThreads {
                 number,
                 sleeper,
                 reading: reading(config),
-                duties: vec![Duty::default(); shared.wings.len()],
+                duties: vec![Duty::default(); shared.partitions.len()],
                 harvest: Harvest::default(),
                 ready: Events::with_capacity(EVENTS_PER_LOOK),
             };
@@ -143,13 +144,13 @@ struct Thread {
     number: usize,
     sleeper: Sleeper<Call>,
     reading: Reading,
-    /// One for each wing.
+    /// One for each partition.
     duties: Vec<Duty>,
     harvest: Harvest,
     ready: Events,
 }
 
-/// What a thread owes one wing.
+/// What a thread owes one partition.
 #[derive(Clone, Default)]
 struct Duty {
     attends: bool,
@@ -173,7 +174,7 @@ impl Thread {
             self.sleeper.queue.collect(&mut calls);
             for call in calls.drain(..) {
                 match call {
-                    Call::Serve(wing) => self.duties[wing].serve_at = Some(now),
+                    Call::Serve(partition) => self.duties[partition].serve_at = Some(now),
                     Call::Respread => self.follow_spread(shared, now)?,
                     Call::Stop => stops = true,
                 }
@@ -192,12 +193,12 @@ impl Thread {
         }
     }
 
-    /// Begins or ceases to attend wings.
+    /// Begins or ceases to attend partitions.
     fn follow_spread(&mut self, shared: &Shared, now: Instant) -> io::Result<()> {
         for (number, duty) in self.duties.iter_mut().enumerate() {
             let attends = shared.commands.spread.attendant(number) == self.number;
             if mem::replace(&mut duty.attends, attends) != attends
-                && let Some(poll) = &shared.wings[number].lock().poll
+                && let Some(poll) = &shared.partitions[number].lock().poll
             {
                 let token = attends.then_some(Token(SOCKET_TOKENS.end + number));
                 watch(self.sleeper.registry(), poll, token)?;
@@ -210,7 +211,7 @@ impl Thread {
         Ok(())
     }
 
-    /// Makes one pass over the wings that are due, and returns when it ended.
+    /// Makes one pass over the partitions that are due, and returns when it ended.
     fn serve(
         &mut self,
         shared: &Shared,
@@ -218,13 +219,13 @@ impl Thread {
         now: Instant,
         stopwatch: &mut Stopwatch,
     ) -> Instant {
-        let mut wings = Vec::new();
+        let mut partitions = Vec::new();
         // The first is done with the others before any of those is locked here.
-        for (duty, wing) in self.duties.iter_mut().zip(&shared.wings) {
+        for (duty, partition) in self.duties.iter_mut().zip(&shared.partitions) {
             if duty.serve_at.take_if(|at| *at <= now).is_some() {
-                let mut wing = wing.lock();
-                wing.catch_up(shared, &mut self.harvest);
-                wings.push(wing);
+                let mut partition = partition.lock();
+                partition.catch_up(shared, &mut self.harvest);
+                partitions.push(partition);
             }
         }
         let now = stopwatch.lap("took commands in");
@@ -232,18 +233,18 @@ impl Thread {
             self.reading.suspend(now);
         }
         if may_read {
-            // The first wings may use up the room, so any may be first.
-            fastrand::shuffle(&mut wings);
-            for wing in wings.iter_mut().take_while(|_| shared.has_room()) {
-                wing.read(shared, &mut self.harvest);
+            // The first partitions may use up the room, so any may be first.
+            fastrand::shuffle(&mut partitions);
+            for partition in partitions.iter_mut().take_while(|_| shared.has_room()) {
+                partition.read(shared, &mut self.harvest);
             }
         }
         self.harvest.post(shared);
         let now = stopwatch.lap("read");
-        for mut wing in wings {
-            wing.translator.flush(now);
-            let (number, timeout) = (wing.number, wing.translator.timeout(now));
-            drop(wing);
+        for mut partition in partitions {
+            partition.translator.flush(now);
+            let (number, timeout) = (partition.number, partition.translator.timeout(now));
+            drop(partition);
             if self.duties[number].attends {
                 self.duties[number].serve_at = Some(now + timeout);
             } else {
@@ -278,21 +279,25 @@ impl Thread {
         Ok(deadline)
     }
 
-    /// Sleeps until `deadline` at most, and tells the wings which of their sockets are ready. Returns how many are.
+    /// Sleeps until `deadline` at most, and tells the partitions which of their sockets are ready. Returns how many are.
     fn look(&mut self, shared: &Shared, deadline: Instant) -> io::Result<usize> {
         let (mut sockets, mut first, began) = (0, None, Instant::now());
         for event in self.sleeper.wait(deadline)? {
             let number = event.token().0.saturating_sub(SOCKET_TOKENS.end);
             if number == 0 {
-                first.get_or_insert_with(|| shared.wings[0].lock()).translator.edge.note(event);
+                first
+                    .get_or_insert_with(|| shared.partitions[0].lock())
+                    .translator
+                    .edge
+                    .note(event);
                 sockets += 1;
             }
             self.duties[number].needs_a_look = true;
         }
         drop(first);
-        for (duty, wing) in self.duties.iter_mut().zip(&shared.wings) {
+        for (duty, partition) in self.duties.iter_mut().zip(&shared.partitions) {
             if duty.needs_a_look {
-                let count = wing.lock().look(&mut self.ready)?;
+                let count = partition.lock().look(&mut self.ready)?;
                 (duty.needs_a_look, duty.serve_at) = (count == EVENTS_PER_LOOK, Some(began));
                 sockets += count;
             }
@@ -301,10 +306,10 @@ impl Thread {
     }
 }
 
-/// Has a thread's `registry` report by this token when a wing's sockets are ready, or no longer.
+/// Has a thread's `registry` report by this token when a partition's sockets are ready, or no longer.
 #[cfg(linux)]
-fn watch(registry: &Registry, wing: &Poll, token: Option<Token>) -> io::Result<()> {
-    let source = &mut mio::unix::SourceFd(&std::os::fd::AsRawFd::as_raw_fd(wing));
+fn watch(registry: &Registry, partition: &Poll, token: Option<Token>) -> io::Result<()> {
+    let source = &mut mio::unix::SourceFd(&std::os::fd::AsRawFd::as_raw_fd(partition));
     match token {
         Some(token) => registry.register(source, token, mio::Interest::READABLE),
         None => registry.deregister(source),
@@ -313,5 +318,5 @@ fn watch(registry: &Registry, wing: &Poll, token: Option<Token>) -> io::Result<(
 
 #[cfg(not(linux))]
 fn watch(_: &Registry, _: &Poll, _: Option<Token>) -> io::Result<()> {
-    unreachable!("there is only the first wing here")
+    unreachable!("there is only the first partition here")
 }

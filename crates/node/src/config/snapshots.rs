@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use decant_objects::{AccessKey, Options};
+use decant_object_store::{AccessKey, Options};
 use serde::Deserialize;
 
 use super::ConfigError;

@@ -7,7 +7,7 @@ use std::{
 
 use decant_admin::{Cursor, Tally, TurnLine, Wait};
 use decant_core::api::{
-    calls::{DESK, Forwarded},
+    calls::{DEDUPLICATOR, Forwarded},
     game::{Call, Client, Sender},
     observed::{Observed, TurnStart},
     tuning::limits::PANIC_CHARS,
@@ -211,10 +211,12 @@ fn body_of(call: Call<'_>) -> Option<&[u8]> {
     }
 }
 
-/// The caller and the body of a call by HTTP, which comes as a desk's letter.
+/// The caller and the body of a call by HTTP, which comes as a deduplicator's letter.
 fn forwarded_in(call: Call) -> Option<(Client, bytes::Bytes)> {
     match call {
-        Call::Message { from: Sender::Actor(desk), message, .. } if desk.kind() == DESK => {
+        Call::Message { from: Sender::Actor(deduplicator), message, .. }
+            if deduplicator.kind() == DEDUPLICATOR =>
+        {
             Forwarded::open(&message.body).ok().map(|(_, client, body)| (client, body))
         }
         _ => None,

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use decant_store::Bookmark;
+use decant_log_files::Bookmark;
 
 const MEMORY: &str = "/dev/shm";
 const PREFIX: &str = "decant-bookmark-";

@@ -16,7 +16,7 @@ use std::{
 };
 
 use decant_core::ids::NodeId;
-use decant_store::Bookmark;
+use decant_log_files::Bookmark;
 
 use self::memo::Memo;
 use crate::logging;

@@ -98,7 +98,7 @@ impl Rationing {
         let has_room = match caller {
             _ if self.is_stopped(handler, caller) => return Admission::Never,
             Caller::Player(player) => self.has_room_for_player(handler, player, ration, now),
-            Caller::Instigator(player, _) if self.has_hung(handler) => {
+            Caller::Originator(player, _) if self.has_hung(handler) => {
                 self.has_room_for_player(handler, player, ration, now)
             }
             _ => self.has_room_for_other(handler, caller, ration),
@@ -327,7 +327,7 @@ mod tests {
 
     #[test]
     fn honest_letters_keep_a_handler_that_one_players_timers_have_hung() {
-        an_honest_letter_follows_hangs_of(Caller::Instigator("eve", None));
+        an_honest_letter_follows_hangs_of(Caller::Originator("eve", None));
     }
 
     /// Such a timer is many steps from any player's message, so nobody can be barred.

@@ -186,7 +186,7 @@ impl Watchdog {
             let (limit, is_doubted) = self.roster.rationing(|it| match call.caller() {
                 // Few of players' calls are overdue at once, so honest ones can't crowd each other out.
                 Caller::Player(_) => (it.limit_for(&handler, usual, Instant::now()), true),
-                Caller::Instigator(..) => {
+                Caller::Originator(..) => {
                     (it.limit_for(&handler, usual, Instant::now()), it.has_hung(&handler))
                 }
                 _ => (usual, it.has_hung(&handler)),

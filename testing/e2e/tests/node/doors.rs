@@ -119,9 +119,9 @@ fn nodes_that_use_all_their_threads_keep_every_order_through_an_undone_move_and_
     crowd.finish_undisturbed().unwrap();
 }
 
-/// Their subjects fall into all wings. Those that log in while their door moves stay in the first until they go.
+/// Their subjects fall into all partitions. Those that log in while their door moves stay in the first until they go.
 #[test]
-fn players_of_all_wings_are_given_back_and_moved_with_those_that_log_in_meanwhile() {
+fn players_of_all_partitions_are_given_back_and_moved_with_those_that_log_in_meanwhile() {
     let plan = Plan { nodes: 5, ..Plan::new(GAME) }.with(&["protocol.hold_points=true", "cores=8"]);
     let cluster = Cluster::start(plan).unwrap();
     if cluster.skips_without_root() {

@@ -10,7 +10,7 @@ use decant_core::{
     ids::{AddressKey, Generation},
     time::WallTime,
 };
-use decant_objects::Error;
+use decant_object_store::Error;
 use tempfile::tempdir;
 
 use crate::{folder::options, *};

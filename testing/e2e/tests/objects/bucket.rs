@@ -14,7 +14,7 @@ use decant_harness::{
     eventually,
     raw::RawClient,
 };
-use decant_objects::{AccessKey, BucketOptions};
+use decant_object_store::{AccessKey, BucketOptions};
 
 use crate::*;
 

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use decant_core::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
-use decant_objects::{Finished, Marker, Objects, Options};
+use decant_object_store::{Finished, Marker, Objects, Options};
 
 const MARKER: Marker = Marker { cluster: 7, proposal: 1 };
 

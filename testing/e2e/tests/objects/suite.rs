@@ -1,6 +1,6 @@
 //! What every kind of store must do. `store` gives the options for a prefix that is empty.
 
-use decant_objects::Error;
+use decant_object_store::Error;
 
 use crate::*;
 

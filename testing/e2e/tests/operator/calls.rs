@@ -6,7 +6,7 @@ use std::{net::TcpStream, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
-use decant_core::api::{calls::desk_of, tuning::calls::RUNNING_KEYS_OF_A_PLAYER};
+use decant_core::api::{calls::deduplicator_of, tuning::calls::RUNNING_KEYS_OF_A_PLAYER};
 use decant_harness::{cluster::Cluster, cluster::Plan, eventually, raw::trusting, stage::Stage};
 use league::{Player, Register, Show};
 use serde_json::{Value, json};
@@ -157,8 +157,8 @@ fn status_of_a_late_try(has_its_head_arrived: bool) -> Result<u16> {
     let mut stream = connect(cluster)?;
     stream.write_all(early)?;
     if has_its_head_arrived {
-        let desk = desk_of("shop", true, b"1");
-        eventually(|| decant(cluster, &format!("actor show {desk}")).exits_with(0))?;
+        let deduplicator = deduplicator_of("shop", true, b"1");
+        eventually(|| decant(cluster, &format!("actor show {deduplicator}")).exits_with(0))?;
     }
     assert_eq!(post(cluster, shop, credit, key, gems)?.0, 404);
     assert_eq!(post(cluster, shop, "player/ann/register", "", r#"{"name": "Ann"}"#)?.0, 200);

@@ -44,7 +44,7 @@ pub(super) enum Step {
 
 /// How far the run has come.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Bulletin {
+pub(super) struct Gossip {
     pub(super) step: Step,
     /// When the warm-up starts, once that is known.
     pub(super) start: Option<Time>,
@@ -73,7 +73,7 @@ pub(super) struct Post {
 pub(super) enum Request {
     /// Answered with the [`Time`].
     Time,
-    /// Answered with the [`Bulletin`].
+    /// Answered with the [`Gossip`].
     Post(Part, Post),
     /// Answered with nothing, once the record is on disk.
     HandIn(Part, serde_bytes::ByteBuf),
@@ -81,7 +81,7 @@ pub(super) enum Request {
 
 #[derive(Default)]
 pub(super) struct Board {
-    pub(super) bulletin: Mutex<Bulletin>,
+    pub(super) gossip: Mutex<Gossip>,
     /// Each part's last post, and when it came.
     posts: Mutex<BTreeMap<Part, (Post, Time)>>,
     pub(super) handed_in: Mutex<BTreeSet<Part>>,
@@ -124,8 +124,8 @@ impl Board {
                 Request::Time => instructions::write(&mut stream, &clock::now()),
                 Request::Post(part, post) => {
                     self.posts.lock().insert(part, (post, clock::now()));
-                    let bulletin = self.bulletin.lock().clone();
-                    instructions::write(&mut stream, &bulletin)
+                    let gossip = self.gossip.lock().clone();
+                    instructions::write(&mut stream, &gossip)
                 }
                 Request::HandIn(part, record) => {
                     fs::write(Record::path(records, part), record)?;

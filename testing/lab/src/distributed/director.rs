@@ -59,7 +59,7 @@ pub(super) fn direct(setup: &Setup, records: &Path) -> Result<()> {
         director.history.lock().cut_short(&error);
         status::note(&director.history, &director.cluster, &setup.options.plan);
     }
-    board.bulletin.lock().step = Step::Ended;
+    board.gossip.lock().step = Step::Ended;
     director.wait_for_records();
     let workload = &setup.population.workload;
     let direction = Direction {
@@ -84,7 +84,7 @@ impl Director<'_> {
         let Limits { for_all_actors, for_all_clients } =
             Limits::new(&self.setup.population, patience);
         stage("waiting for the parts", || self.wait_for_parts())?;
-        self.board.bulletin.lock().step = Step::Joining;
+        self.board.gossip.lock().step = Step::Joining;
         stage(&format!("starting {} nodes", self.setup.options.plan.nodes), || {
             self.wait_settled()
         })?;
@@ -130,7 +130,7 @@ impl Director<'_> {
     /// Begins a step, and waits until every load has finished it.
     fn take(&self, step: Step, name: &str, limit: Duration) -> Result<()> {
         self.publish_nodes();
-        self.board.bulletin.lock().step = step;
+        self.board.gossip.lock().step = step;
         let loads = || (1..=self.setup.layout.loads).map(Part::Load);
         stage(name, || {
             self.wait_until(limit, || self.expect_of(loads(), |_, post| post.finished >= step))
@@ -160,7 +160,7 @@ impl Director<'_> {
     /// The run needs every load to its end, and the servers until its traffic starts. After that, a
     /// server's failure only fails the run.
     fn fatal_failure(&self) -> Option<anyhow::Error> {
-        let is_playing = self.board.bulletin.lock().start.is_some();
+        let is_playing = self.board.gossip.lock().start.is_some();
         let mut needed =
             self.setup.layout.others().filter(|part| !is_playing || matches!(part, Part::Load(_)));
         needed.find_map(|part| match self.board.post_of(part)? {
@@ -177,10 +177,10 @@ impl Director<'_> {
         let lag =
             |node| self.board.post_of(Part::Node(node)).map_or(0, |(post, _)| post.clock_lag_us);
         let clock_lags_us = (1..=self.setup.layout.nodes.len()).map(lag).collect();
-        let mut bulletin = self.board.bulletin.lock();
-        bulletin.clock_lags_us = clock_lags_us;
+        let mut gossip = self.board.gossip.lock();
+        gossip.clock_lags_us = clock_lags_us;
         if !open.is_empty() {
-            bulletin.open_nodes = open;
+            gossip.open_nodes = open;
         }
     }
 
@@ -200,9 +200,9 @@ impl Director<'_> {
             zero.0 as f64 / 1e6,
             start.since(*earliest_start)
         );
-        let mut bulletin = self.board.bulletin.lock();
-        (bulletin.step, bulletin.start) = (Step::Playing, Some(start));
-        drop(bulletin);
+        let mut gossip = self.board.gossip.lock();
+        (gossip.step, gossip.start) = (Step::Playing, Some(start));
+        drop(gossip);
         clock::sleep_until(start);
         let _reader = watch::read_directory(
             cluster::etcd_endpoints(&layout.directory),
@@ -226,7 +226,7 @@ impl Director<'_> {
                 watch::ask_the_nodes(watch, cluster);
             });
             events.direct();
-            self.board.bulletin.lock().step = Step::Stopping;
+            self.board.gossip.lock().step = Step::Stopping;
             drop(keep_watching);
             clock::now()
         });

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::{
     Part, Setup,
-    board::{Bulletin, Post, Request, Step},
+    board::{Gossip, Post, Request, Step},
     layout::DIRECTOR_PORT,
 };
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
 };
 
 const POST_EVERY: Duration = Duration::from_millis(200);
-/// How often a waiting thread looks at the last bulletin.
+/// How often a waiting thread looks at the last gossip.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(20);
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// The quickest of this many exchanges sets the clock.
@@ -38,7 +38,7 @@ pub(super) struct Link {
     wire: Mutex<Wire>,
     post: Mutex<Post>,
     /// The last one, and when it came.
-    bulletin: Mutex<(Bulletin, Instant)>,
+    gossip: Mutex<(Gossip, Instant)>,
     /// How this machine's monotonic clock stood to the director's clock at first.
     reckoning: Reckoning,
 }
@@ -82,7 +82,7 @@ impl Link {
             patience,
             wire: Mutex::new(wire),
             post: Mutex::default(),
-            bulletin: Mutex::new((Bulletin::default(), Instant::now())),
+            gossip: Mutex::new((Gossip::default(), Instant::now())),
             reckoning,
         });
         link.post(|_| {});
@@ -103,8 +103,8 @@ impl Link {
         let mut wire = self.wire.lock();
         let clock_lag_us = clock::now().0 as i64 - clock::of_wall(SystemTime::now()).0 as i64;
         let post = Post { clock_lag_us, ..self.post.lock().clone() };
-        if let Ok(bulletin) = wire.ask(&Request::Post(self.part, post)) {
-            *self.bulletin.lock() = (bulletin, Instant::now());
+        if let Ok(gossip) = wire.ask(&Request::Post(self.part, post)) {
+            *self.gossip.lock() = (gossip, Instant::now());
         }
     }
 
@@ -119,23 +119,23 @@ impl Link {
         self.post.lock().failure.clone()
     }
 
-    pub(super) fn bulletin(&self) -> Bulletin {
-        self.bulletin.lock().0.clone()
+    pub(super) fn gossip(&self) -> Gossip {
+        self.gossip.lock().0.clone()
     }
 
     /// The step that the run is at. Without a director it has ended.
     pub(super) fn step(&self) -> Step {
-        let (bulletin, heard) = &*self.bulletin.lock();
-        if heard.elapsed() < self.patience { bulletin.step } else { Step::Ended }
+        let (gossip, heard) = &*self.gossip.lock();
+        if heard.elapsed() < self.patience { gossip.step } else { Step::Ended }
     }
 
     /// Waits until the run has come to this step, and fails if it ends first.
-    pub(super) fn wait_for(&self, step: Step) -> Result<Bulletin> {
+    pub(super) fn wait_for(&self, step: Step) -> Result<Gossip> {
         while self.step() < step {
             thread::sleep(LOOK_EVERY);
         }
         ensure!(self.step() != Step::Ended, "the run ended early");
-        Ok(self.bulletin())
+        Ok(self.gossip())
     }
 
     /// Sleeps until then, or until the run ends. Returns whether it still goes on.

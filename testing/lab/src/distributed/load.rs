@@ -7,7 +7,7 @@ use tokio::runtime::Runtime;
 
 use super::{
     Part, Setup,
-    board::{Bulletin, Step},
+    board::{Gossip, Step},
     layout::CLIENT_PORT,
     link::{LOOK_EVERY, Link},
     record::{self, Record},
@@ -71,7 +71,7 @@ impl Load<'_> {
     }
 
     /// Waits for a step to begin, does this part's share of it, and says so.
-    fn take(&self, step: Step, work: impl FnOnce(Bulletin) -> Result<()>) -> Result<()> {
+    fn take(&self, step: Step, work: impl FnOnce(Gossip) -> Result<()>) -> Result<()> {
         work(self.link.wait_for(step)?)?;
         self.link.post(|post| post.finished = step);
         Ok(())
@@ -79,10 +79,10 @@ impl Load<'_> {
 
     /// The director ends a step that takes too long, so this needs no limit of its own.
     fn as_backend(&self, step: Step, work: impl Future<Output = Result<()>>) -> Result<()> {
-        self.take(step, |bulletin| {
+        self.take(step, |gossip| {
             let work = async {
-                let connections = bulletin.open_nodes.len().div_ceil(self.share.of);
-                let (doors, credentials) = (self.doors(&bulletin), &self.setup.credentials);
+                let connections = gossip.open_nodes.len().div_ceil(self.share.of);
+                let (doors, credentials) = (self.doors(&gossip), &self.setup.credentials);
                 self.backend.connect(&doors, credentials, connections).await?;
                 work.await
             };
@@ -100,12 +100,12 @@ impl Load<'_> {
         })
     }
 
-    fn start_generators(&self, bulletin: &Bulletin) -> Result<Generators> {
+    fn start_generators(&self, gossip: &Gossip) -> Result<Generators> {
         let Setup { population, options, credentials, .. } = self.setup;
         let brief = Brief {
             share: self.share,
-            clock_lags_us: bulletin.clock_lags_us.clone(),
-            ..Brief::new(population, options, credentials, self.doors(bulletin))
+            clock_lags_us: gossip.clock_lags_us.clone(),
+            ..Brief::new(population, options, credentials, self.doors(gossip))
         };
         Generators::start(
             population,
@@ -140,20 +140,20 @@ impl Load<'_> {
     fn pass_on_doors(&self, generators: &Generators) {
         let mut open_nodes = Vec::new();
         while self.link.step() == Step::Playing {
-            let bulletin = self.link.bulletin();
-            if bulletin.open_nodes != open_nodes {
-                generators.order(&Instruction::Doors(self.doors(&bulletin)));
-                open_nodes = bulletin.open_nodes;
+            let gossip = self.link.gossip();
+            if gossip.open_nodes != open_nodes {
+                generators.order(&Instruction::Doors(self.doors(&gossip)));
+                open_nodes = gossip.open_nodes;
             }
             thread::sleep(LOOK_EVERY);
         }
     }
 
-    fn doors(&self, bulletin: &Bulletin) -> Vec<String> {
+    fn doors(&self, gossip: &Gossip) -> Vec<String> {
         let scheme = if self.setup.options.plan.tls { "wss" } else { "ws" };
         let url = |node: &usize| {
             format!("{scheme}://{}/", self.setup.layout.node_address(*node, CLIENT_PORT))
         };
-        bulletin.open_nodes.iter().map(url).collect()
+        gossip.open_nodes.iter().map(url).collect()
     }
 }

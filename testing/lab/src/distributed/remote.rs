@@ -118,7 +118,7 @@ impl Operator for RemoteCluster<'_> {
 impl Onlooker for RemoteCluster<'_> {
     fn note_drain(&self, node: &str, event: usize) {
         self.board
-            .bulletin
+            .gossip
             .lock()
             .drained_for
             .extend(cluster::number(node).map(|node| (node, event)));
@@ -134,7 +134,7 @@ impl Onlooker for RemoteCluster<'_> {
     }
 
     fn awaits_a_fault(&self, node: &str) -> bool {
-        let Some(start) = self.board.bulletin.lock().start else { return false };
+        let Some(start) = self.board.gossip.lock().start else { return false };
         let zero = start + seconds(self.setup.population.workload.warmup_s);
         let mut ahead =
             self.setup.faults.iter().filter(|fault| zero + seconds(fault.at_s) > clock::now());

@@ -95,8 +95,8 @@ impl<'a> Service<'a> {
         let fail_on = |outcome: Result<()>| outcome.unwrap_or_else(|error| self.link.fail(&error));
         thread::scope(|scope| {
             scope.spawn(|| fail_on(self.start_in_turn().and_then(|()| self.watch())));
-            let Ok(bulletin) = self.link.wait_for(Step::Playing) else { return };
-            let Some(start) = bulletin.start else { return };
+            let Ok(gossip) = self.link.wait_for(Step::Playing) else { return };
+            let Some(start) = gossip.start else { return };
             let zero = start + seconds(workload.warmup_s);
             let is_due = |fault: &&Fault| {
                 fault.victim == self.link.part && zero + seconds(fault.at_s) > clock::now()
@@ -120,7 +120,7 @@ impl<'a> Service<'a> {
         let Some(at_s) = workload.added_at_s(number) else {
             return self.link.wait_for(Step::Joining).map_or(Ok(()), |_| self.start());
         };
-        let start = self.link.wait_for(Step::Playing).ok().and_then(|bulletin| bulletin.start);
+        let start = self.link.wait_for(Step::Playing).ok().and_then(|gossip| gossip.start);
         let is_due = start
             .is_some_and(|start| self.link.sleep_until(start + seconds(workload.warmup_s + at_s)));
         if is_due && !self.setup.options.is_control { self.start() } else { Ok(()) }
@@ -215,7 +215,7 @@ impl<'a> Service<'a> {
         self.record.lock().switch_offs.push(clock::now());
         node.kill();
         self.link.post(|post| (post.is_running, post.switch_offs) = (false, post.switch_offs + 1));
-        let event = self.link.bulletin().drained_for.get(&number).copied();
+        let event = self.link.gossip().drained_for.get(&number).copied();
         match event.map(|event| &self.setup.population.workload.events[event].action) {
             Some(Action::Drain { then: Then::Restart, .. }) => self.start(),
             Some(Action::Drain { then: Then::Upgrade, .. }) => {

@@ -12,7 +12,7 @@ use decant_core::{
     api::disk::{DiskEvent, DiskRequest},
     ids::{Index, NodeId, SegmentId},
 };
-use decant_store::Store;
+use decant_log_files::Store;
 use mio::{Registry, Token, Waker};
 
 use crate::clock::{self, NEVER, Time};

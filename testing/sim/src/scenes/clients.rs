@@ -773,7 +773,7 @@ fn a_client_that_returns_in_time_gets_the_last_news_of_a_session_that_was_closed
 
 /// Mail that went into a link before a short cut can come behind later mail that took a detour.
 #[test]
-fn an_attach_that_its_connections_farewell_has_overtaken_brings_no_client_back() {
+fn an_attach_that_its_connections_disconnect_notice_has_overtaken_brings_no_client_back() {
     tell(|world| {
         let seat = world.sit(ROOM)?;
         let gateway = world.gateway_of(seat.player).expect("it is connected");

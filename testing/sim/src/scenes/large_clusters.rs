@@ -35,9 +35,9 @@ fn a_founding_a_round_of_the_collector_and_a_jump_of_all_clocks_open_few_links()
 
 /// The nodes form one chain, in the order of their ids.
 #[test]
-fn garbage_is_collected_though_a_deputy_cannot_reach_the_next() {
+fn garbage_is_collected_though_a_delegate_cannot_reach_the_next() {
     tell_with(
-        |plan| plan.config.tuning.fleet.deputies = 1,
+        |plan| plan.config.tuning.fleet.delegates = 1,
         |world| {
             let (collector, _) = world.collector_and_others()?;
             let chain = world.ring_after(collector);

@@ -6,19 +6,19 @@ use super::secs;
 
 /// The longest idempotency key.
 pub const MAX_KEY_BYTES: usize = 255;
-/// A desk keeps a call's outcome for at least this long.
+/// A deduplicator keeps a call's outcome for at least this long.
 pub const RECEIPTS_KEPT: Duration = secs(24 * 3600);
 /// The time of the last salvage is written anew once it is this old.
 pub const SALVAGE_NOTED_EVERY: Duration = secs(30);
-/// A desk drops its old receipts this often. It is also the span in which it counts a player's actors.
-pub const DESK_SWEEP: Duration = secs(3600);
+/// A deduplicator drops its old receipts this often. It is also the span in which it counts a player's actors.
+pub const DEDUPLICATOR_SWEEP: Duration = secs(3600);
 /// A sweep that is more than this off its period may follow a step of the clock.
-pub const DESK_SWEEP_LEEWAY: Duration = secs(60);
-/// A backend's calls are spread over so many desks. Changing it would lose their receipts.
-pub(crate) const DESKS_OF_A_BACKEND: u64 = 64;
-/// A player's desk takes no new key while its receipts weigh this much.
+pub const DEDUPLICATOR_SWEEP_LEEWAY: Duration = secs(60);
+/// A backend's calls are spread over so many deduplicators. Changing it would lose their receipts.
+pub(crate) const DEDUPLICATORS_OF_A_BACKEND: u64 = 64;
+/// A player's deduplicator takes no new key while its receipts weigh this much.
 pub const PLAYER_RECEIPT_BYTES: u64 = 1 << 20;
-/// The same for each desk of a backend. It leaves room in the state for the answers that are on their way.
+/// The same for each deduplicator of a backend. It leaves room in the state for the answers that are on their way.
 pub const BACKEND_RECEIPT_BYTES: u64 = 128 << 20;
 /// How many of a player's calls with keys may run at once. Each answer must be kept, however large it is.
 pub const RUNNING_KEYS_OF_A_PLAYER: u32 = 8;

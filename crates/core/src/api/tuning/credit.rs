@@ -92,10 +92,10 @@ pub(crate) const LETTER_BACKLOGS_PER_NODE: usize = 16;
 pub(crate) const LINGERING_POOL_BYTES: usize = 32 << 20;
 pub(crate) const LINGERING_BYTES: (usize, usize) = (256 << 10, 8 << 20);
 /// What each player may still have of them at an actor that others have filled.
-pub(crate) const TAB_ALLOWANCE_BYTES: usize = 32 << 10;
-/// What one player may have of them at all of a node's awake actors, and over how many tabs at least.
-pub(crate) const TABS_PER_NODE_BYTES: usize = 16 << 20;
-pub(crate) const TABS_TO_OVERSPEND: usize = 16;
+pub(crate) const QUOTA_ALLOWANCE_BYTES: usize = 32 << 10;
+/// What one player may have of them at all of a node's awake actors, and over how many quotas at least.
+pub(crate) const QUOTAS_PER_NODE_BYTES: usize = 16 << 20;
+pub(crate) const QUOTAS_TO_OVERSPEND: usize = 16;
 /// What has come back from one receiver may take one part in this many of that.
 pub(crate) const RECEIVERS_TO_FILL_PARKING: usize = 4;
 /// A node with less memory than this has smaller pools for what waits, in proportion. One with more has no

@@ -36,7 +36,7 @@ pub(crate) const ANNOUNCE_AGAIN_AFTER: (Duration, Duration) = (secs(2), secs(120
 /// For so long after a node has lost a door in a failure, the network may yet obey its last announcement.
 pub(crate) const CONTESTED_FOR: Duration = secs(600);
 /// Meanwhile the owner looks this often whether a connection has come.
-pub(crate) const VIGIL_ROUND: Duration = secs(1);
+pub(crate) const REACHABILITY_CHECK_ROUND: Duration = secs(1);
 /// A door is dark after so many such rounds without one.
 pub(crate) const DARK_AFTER_ROUNDS: u32 = 4;
 /// A drain waits so long for a call of the hook. Then the door leaves, and its target announces it.

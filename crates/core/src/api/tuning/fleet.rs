@@ -12,5 +12,5 @@ variable! { Fleet:
     /// larger cluster a link opens with its first message.
     all_link_up_to: usize = 64;
     /// To how many nodes each passes a question of the garbage collector.
-    deputies: usize = 16;
+    delegates: usize = 16;
 }

@@ -22,7 +22,7 @@ pub(crate) const WATCHERS_REACH: usize = 16;
 /// How many nodes are asked to dial one that has refused a watcher. Most of them may have died with it.
 pub(crate) const WITNESSES_OF_A_REFUSAL: usize = 8;
 /// A refusal counts once the node has had so many ticks to answer through others. A firewall refuses too.
-pub(crate) const TICKS_FOR_HEARSAY: u32 = 1;
+pub(crate) const TICKS_FOR_INDIRECT_PROBE: u32 = 1;
 /// To how many nodes of its own zone a node measures round trips. One of them may be slow itself.
 pub(crate) const ZONE_MATES: usize = 2;
 /// How many timeouts a watcher waits whose own log doesn't commit. It is likely on the smaller side of a

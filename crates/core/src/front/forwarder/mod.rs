@@ -210,7 +210,7 @@ impl Forwarder {
             DirectoryEvent::Snapshot(_, entries) => view.load(entries),
             DirectoryEvent::Changed(update) => view.apply(update.entries.iter().cloned()),
             DirectoryEvent::Reached(_)
-            | DirectoryEvent::Glimpsed(_)
+            | DirectoryEvent::Updated(_)
             | DirectoryEvent::Refreshed(_) => return,
             DirectoryEvent::Reachable(reachable) => return view.reachable = reachable,
             DirectoryEvent::Outcome(id, outcome) => return self.take_outcome(id, &outcome),

@@ -426,14 +426,17 @@ fn a_client_beyond_its_window_is_read_ahead_for_its_confirmations() {
 #[test]
 fn a_calls_answer_takes_the_room_of_its_response() {
     use decant_wire::{json, typed};
-    let desk = crate::api::calls::desk_of("ann", false, b"");
+    let deduplicator = crate::api::calls::deduplicator_of("ann", false, b"");
     let answers =
         [typed::encode(&Bytes::from(vec![200; 100_000])), typed::encode(&"x".repeat(100_000))];
     for answer in answers.map(Result::unwrap) {
         let response = json::encode_body(&answer).len();
         let body = typed::encode(&crate::api::calls::Outcome::Answer(answer)).unwrap();
-        let price =
-            Price::default().of(&context(), (&desk, &Delivery::Answer { to: 1, body }), true);
+        let price = Price::default().of(
+            &context(),
+            (&deduplicator, &Delivery::Answer { to: 1, body }),
+            true,
+        );
         assert!((response..response + 1000).contains(&price), "{response} bytes cost {price}");
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::ids::{ActorId, Range};
-use crate::stored::Wake;
+use crate::object_layout::Wake;
 use crate::time::WallTime;
 
 #[derive(Default)]

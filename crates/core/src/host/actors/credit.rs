@@ -325,7 +325,7 @@ mod tests {
                 seq,
                 acked: 0,
                 content: Content::Tell(message, Life::default()),
-                instigator: Default::default(),
+                originator: Default::default(),
                 salvaged_from: None,
                 may_not_create: false,
             };

@@ -14,7 +14,7 @@ use crate::encoding::Rope;
 use crate::host::outflow::Audience;
 use crate::host::shard::Queue;
 use crate::ids::Index;
-use crate::stored::{Image, Snapshot, Wake};
+use crate::object_layout::{Image, Snapshot, Wake};
 use crate::time::{Instant, WallTime};
 
 pub(in crate::host) struct Slot {

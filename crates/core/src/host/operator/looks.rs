@@ -14,6 +14,7 @@ use crate::api::errors::DataError;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::operator::{ACTOR_COMMAND_TIMEOUT, PAGE_ACTORS};
 use crate::api::work::Lane;
+use crate::cold_storage::Fetcher;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::Rope;
@@ -21,8 +22,7 @@ use crate::host::Host;
 use crate::ids::{self, ActorId, AddressKey, Range};
 use crate::jobs::{Errand, Fetched, JobResult};
 use crate::log::Log;
-use crate::snapshots::Fetcher;
-use crate::stored::{Extent, Image, Place, Snapshot};
+use crate::object_layout::{Extent, Image, Place, Snapshot};
 use crate::time::Instant;
 
 pub(super) struct Look {

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use decant_core::api::directory::{LIVE, Outcome, Txn};
 use decant_directory::{Directory, Watermark};
-use decant_objects::{Error, Objects};
+use decant_object_store::{Error, Objects};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use decant_directory::{Backend, Options, embedded::Server};
-use decant_objects::Marker;
+use decant_object_store::Marker;
 
 use super::*;
 
@@ -28,7 +28,7 @@ impl Site {
 
     /// Another node's way to the store.
     fn objects(&self) -> Objects {
-        let options = decant_objects::Options::Folder(self.folder.path().join("store"));
+        let options = decant_object_store::Options::Folder(self.folder.path().join("store"));
         let objects = Objects::open(options, drop).unwrap();
         objects.serve(MARKER, Duration::from_secs(3600));
         objects

@@ -1,0 +1,15 @@
+//! The actor's side of its clients: sessions, and what each is sent.
+
+pub(super) mod fan_out;
+pub(super) mod feed;
+pub(super) mod introductions;
+pub(super) mod late_answers;
+pub(super) mod newest;
+pub(super) mod refusals;
+pub(super) mod retention;
+pub(super) mod rights;
+pub(super) mod sending;
+pub(super) mod session;
+pub(super) mod sessions;
+pub(super) mod unread;
+pub(super) mod views;

@@ -1,0 +1,98 @@
+//! What an actor remembers of having done, so that it doesn't do it again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use decant_wire::Address;
+use serde::{Deserialize, Serialize};
+
+use super::parking::Unrun;
+use crate::actor::Setup;
+use crate::actor::clients::views::Author;
+use crate::actor::image::runtime_state::RuntimeState;
+use crate::actor::turns::turn::Input;
+use crate::api::once;
+use crate::api::orders::Order;
+use crate::api::tuning::calls::{RECEIPTS_KEPT, SALVAGE_NOTED_EVERY};
+use crate::encoding::{encode, take, take_stored};
+use crate::mail::{Content, Letter};
+use crate::time::WallTime;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Receipts {
+    /// The operators' orders that it has obeyed.
+    pub(in crate::actor) orders: Vec<Order>,
+    /// When each of the [asks that run once](once) has run.
+    asks: BTreeMap<u64, WallTime>,
+}
+
+impl Receipts {
+    pub(in crate::actor) fn is_empty(&self) -> bool {
+        self.orders.is_empty() && self.asks.is_empty()
+    }
+
+    pub(in crate::actor) fn note_letter(
+        &mut self,
+        from: &Address,
+        content: &Content,
+        now: WallTime,
+    ) {
+        self.asks.extend(id_of(from, content).map(|id| (id, now)));
+    }
+
+    /// An ask is forgotten as a closed stream is, unless a salvage has come in that time.
+    pub(in crate::actor) fn sweep(&mut self, setup: &Setup, now: WallTime) {
+        self.orders.retain(|it| !it.has_expired_for_all(now));
+        self.asks.retain(|_, &mut ran| {
+            let may_come_again = setup.keeps_closed_streams
+                || now < ran + setup.session_timeout
+                || ran < setup.last_salvage + SALVAGE_NOTED_EVERY * 2;
+            may_come_again && now < ran + RECEIPTS_KEPT
+        });
+        if self.is_empty() {
+            *self = Self::default();
+        }
+    }
+}
+
+fn id_of(from: &Address, content: &Content) -> Option<u64> {
+    let Content::Ask { then, .. } = content else { return None };
+    once::id_in(from, then)
+}
+
+impl RuntimeState {
+    /// Whether the input is an ask that has run before.
+    pub(in crate::actor) fn is_repeat(&self, input: &Input, now: WallTime) -> bool {
+        let id = match input {
+            _ if self.receipts.asks.is_empty() => None,
+            Input::Letter(Letter { from, content, .. }) => id_of(from, content),
+            Input::Retry(id) => match self.parking.get(*id).map(|it| &it.input) {
+                Some(Unrun::Letter { from, content }) => id_of(from, content),
+                _ => None,
+            },
+            _ => None,
+        };
+        id.and_then(|id| self.receipts.asks.get(&id)).is_some_and(|&ran| now < ran + RECEIPTS_KEPT)
+    }
+
+    /// The receipts follow the other fields, unless there are none, as in all formats before 12.
+    /// From format 13 on, an author who is known follows them.
+    pub(in crate::actor) fn encode(&self) -> Bytes {
+        match self.author {
+            Author::Player(_) if self.started => encode(&(self, &self.receipts, &self.author)),
+            _ if self.receipts.is_empty() => encode(self),
+            _ => encode(&(self, &self.receipts)),
+        }
+    }
+
+    pub(in crate::actor) fn decode(mut bytes: &[u8]) -> postcard::Result<Self> {
+        let mut runtime: Self = take_stored(&mut bytes)?;
+        if !bytes.is_empty() {
+            runtime.receipts = take(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            runtime.author = take(&mut bytes)?;
+        }
+        Ok(runtime)
+    }
+}

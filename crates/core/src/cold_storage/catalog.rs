@@ -1,0 +1,236 @@
+//! Where the store has each of a node's actors. This is all that a sleeping actor costs in memory:
+//! about 30 bytes, and an entry in a map if it has a timer or parked inputs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::api::tuning::snapshots::{ROWS_PER_GROWTH, ROWS_PER_PAGE};
+use crate::ids::{ActorId, Range};
+use crate::object_layout::{Extent, ObjectId, Place, Wake};
+
+/// Marks a row's `object` if the actor was awake.
+const AWAKE: u32 = 1 << 31;
+
+#[derive(Debug, Clone, Copy)]
+#[repr(C, packed(4))]
+struct Row {
+    actor: ActorId,
+    /// A position in [`Objects::by_number`].
+    object: u32,
+    offset: u32,
+    len: u32,
+}
+
+/// Cloning it shares the pages, so a worker can write out a copy while the node goes on.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Catalog {
+    /// Sorted rows, by their first actor. No page is empty.
+    pages: BTreeMap<ActorId, Arc<Vec<Row>>>,
+    len: usize,
+    more: BTreeMap<ActorId, Vec<Extent>>,
+    sleeps: BTreeMap<ActorId, Wake>,
+    objects: Objects,
+}
+
+/// The objects that rows point into.
+#[derive(Debug, Clone, Default)]
+struct Objects {
+    /// Each one's number, and how many of its bytes are in use.
+    in_use: BTreeMap<ObjectId, (u32, u64)>,
+    by_number: Vec<ObjectId>,
+    free_numbers: Vec<u32>,
+    released: BTreeSet<ObjectId>,
+}
+
+impl Catalog {
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+
+    pub(crate) fn contains(&self, actor: ActorId) -> bool {
+        self.first_in(Range::only(actor)).is_some()
+    }
+
+    pub(crate) fn get(&self, actor: ActorId) -> Option<Place> {
+        self.within(Range::only(actor)).next().map(|(_, place)| place)
+    }
+
+    pub(crate) fn within(&self, range: Range) -> impl Iterator<Item = (ActorId, Place)> {
+        self.rows(range).map(|row| (row.actor, self.place(row)))
+    }
+
+    pub(crate) fn count(&self, range: Range) -> usize {
+        self.slices(range).map(<[Row]>::len).sum()
+    }
+
+    /// How many bytes of each object are in use.
+    pub(crate) fn objects(&self) -> impl Iterator<Item = (ObjectId, u64)> {
+        self.objects.in_use.iter().map(|(object, (_, bytes))| (*object, *bytes))
+    }
+
+    /// The objects that have lost an extent since the last call.
+    pub(crate) fn take_released(&mut self) -> BTreeSet<ObjectId> {
+        std::mem::take(&mut self.objects.released)
+    }
+
+    pub(crate) fn insert(&mut self, actor: ActorId, place: Place) {
+        let Place { first: Extent { offset, len, .. }, wake, .. } = place;
+        let number = self.objects.add(place.first);
+        place.more.iter().for_each(|extent| _ = self.objects.add(*extent));
+        self.remove(Range::only(actor));
+        self.more.extend((!place.more.is_empty()).then_some((actor, place.more)));
+        self.sleeps.extend(wake.sleep().map(|_| (actor, wake)));
+        let object = if wake == Wake::Now { number | AWAKE } else { number };
+        let key = self.page_of(actor).or(self.pages.keys().next().copied());
+        let mut page = key.and_then(|key| self.pages.remove(&key)).unwrap_or_default();
+        let rows = Arc::make_mut(&mut page);
+        if rows.len() == rows.capacity() {
+            rows.reserve_exact(ROWS_PER_GROWTH);
+        }
+        let at = rows.partition_point(|row| { row.actor } < actor);
+        rows.insert(at, Row { actor, object, offset, len });
+        if rows.len() > ROWS_PER_PAGE {
+            let upper = rows.split_off(ROWS_PER_PAGE / 2);
+            rows.shrink_to_fit();
+            self.pages.insert(upper[0].actor, Arc::new(upper));
+        }
+        self.pages.insert(page[0].actor, page);
+        self.len += 1;
+    }
+
+    pub(crate) fn remove(&mut self, range: Range) {
+        while let Some(first) = self.first_in(range) {
+            let key = self.page_of(first).expect("the row is in a page");
+            let mut page = self.pages.remove(&key).expect("the key was just found");
+            let rows = Arc::make_mut(&mut page);
+            for row in rows.drain(span(rows, range)) {
+                self.objects.subtract(self.objects.extent(&row));
+                self.len -= 1;
+            }
+            rows.shrink_to(rows.len() + ROWS_PER_GROWTH);
+            self.pages.extend(rows.first().map(|row| row.actor).map(|first| (first, page)));
+        }
+        self.sleeps.extract_if(range.ids(), |_, _| true).for_each(drop);
+        for (_, extents) in self.more.extract_if(range.ids(), |_, _| true) {
+            extents.into_iter().for_each(|extent| self.objects.subtract(extent));
+        }
+    }
+
+    fn first_in(&self, range: Range) -> Option<ActorId> {
+        self.rows(range).next().map(|row| row.actor)
+    }
+
+    fn page_of(&self, actor: ActorId) -> Option<ActorId> {
+        self.pages.range(..=actor).next_back().map(|(first, _)| *first)
+    }
+
+    fn slices(&self, range: Range) -> impl Iterator<Item = &[Row]> {
+        let from = self.page_of(range.first).unwrap_or(range.first);
+        self.pages.range(from..=range.last).map(move |(_, rows)| &rows[span(rows, range)])
+    }
+
+    fn rows(&self, range: Range) -> impl Iterator<Item = &Row> {
+        self.slices(range).flatten()
+    }
+
+    fn place(&self, row: &Row) -> Place {
+        let actor = row.actor;
+        let asleep = || self.sleeps.get(&actor).copied().unwrap_or(Wake::Never);
+        let wake = if row.object & AWAKE != 0 { Wake::Now } else { asleep() };
+        let more = self.more.get(&actor).cloned().unwrap_or_default();
+        Place { first: self.objects.extent(row), more, wake }
+    }
+}
+
+/// The positions of the rows that are in `range`.
+fn span(rows: &[Row], range: Range) -> std::ops::Range<usize> {
+    let start = rows.partition_point(|row| { row.actor } < range.first);
+    start..rows.partition_point(|row| { row.actor } <= range.last)
+}
+
+impl Objects {
+    fn extent(&self, row: &Row) -> Extent {
+        let object = self.by_number[(row.object & !AWAKE) as usize];
+        Extent { object, offset: row.offset, len: row.len }
+    }
+
+    /// Returns the object's number.
+    fn add(&mut self, Extent { object, len, .. }: Extent) -> u32 {
+        let (number, bytes) = self.in_use.entry(object).or_insert_with(|| {
+            let number = self.free_numbers.pop().unwrap_or_else(|| {
+                self.by_number.push(object);
+                self.by_number.len() as u32 - 1
+            });
+            self.by_number[number as usize] = object;
+            (number, 0)
+        });
+        // A peer may name an empty extent, which must keep the number in use all the same.
+        *bytes += u64::from(len.max(1));
+        *number
+    }
+
+    fn subtract(&mut self, Extent { object, len, .. }: Extent) {
+        let (number, bytes) = self.in_use.get_mut(&object).expect("the extent was added");
+        *bytes -= u64::from(len.max(1));
+        if *bytes == 0 {
+            self.free_numbers.push(*number);
+            self.in_use.remove(&object);
+        }
+        self.released.insert(object);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::NodeId;
+
+    fn place(random: &mut fastrand::Rng) -> Place {
+        let mut extent = || {
+            let part = random.u32(..50);
+            let object = ObjectId { written: 0, writer: NodeId(1), checkpoint: 0, part };
+            Extent { object, offset: random.u32(..), len: random.u32(1..100) }
+        };
+        let (first, more) = (extent(), vec![extent()]);
+        match random.u8(..3) {
+            0 => Place { first, more, wake: Wake::Now },
+            1 => Place { first, more: Vec::new(), wake: Wake::Later(Default::default()) },
+            _ => Place { first, more: Vec::new(), wake: Wake::Never },
+        }
+    }
+
+    #[test]
+    fn it_agrees_with_a_plain_map() {
+        let random = &mut fastrand::Rng::with_seed(1);
+        let (mut catalog, mut map) = (Catalog::default(), BTreeMap::new());
+        for step in 0..20_000 {
+            let first = random.u128(..5000);
+            if step % 500 == 0 {
+                let range =
+                    Range { first: ActorId(first), last: ActorId(first + random.u128(..900)) };
+                assert_eq!(catalog.count(range), map.range(range.ids()).count());
+                catalog.remove(range);
+                map.retain(|actor, _| !range.contains(*actor));
+            } else {
+                let place = place(random);
+                catalog.insert(ActorId(first), place.clone());
+                map.insert(ActorId(first), place);
+            }
+        }
+        let used: u64 = map.values().flat_map(Place::extents).map(|it| u64::from(it.len)).sum();
+        assert_eq!(catalog.objects().map(|(_, bytes)| bytes).sum::<u64>(), used);
+        assert_eq!(catalog.len(), map.len());
+        assert!(catalog.within(Range::ALL).eq(map));
+    }
+
+    #[test]
+    fn a_sleeper_takes_well_under_fifty_bytes() {
+        let (random, mut catalog) = (&mut fastrand::Rng::with_seed(1), Catalog::default());
+        for _ in 0..100_000 {
+            let place = Place { more: Vec::new(), wake: Wake::Never, ..place(random) };
+            catalog.insert(ActorId(random.u128(..)), place);
+        }
+        let page_bytes = |rows: &Arc<Vec<Row>>| rows.capacity() * size_of::<Row>() + 100;
+        assert!(catalog.pages.values().map(page_bytes).sum::<usize>() < 36 * catalog.len());
+    }
+}

@@ -1,0 +1,47 @@
+//! Putting objects into the store, a few at a time.
+
+use std::collections::VecDeque;
+
+use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::context::Context;
+use crate::object_layout::Object;
+
+/// Objects that are being uploaded. Failed uploads are retried until they succeed.
+#[derive(Debug)]
+pub(crate) struct Upload {
+    waiting: VecDeque<ObjectRequest>,
+    putting: Vec<RequestId>,
+    /// The second copies of indexes, which wait for [`put_copies`](Self::put_copies).
+    copies: Vec<ObjectRequest>,
+}
+
+impl Upload {
+    pub(crate) fn new(objects: Vec<Object>) -> Self {
+        let (mut waiting, mut copies) = (VecDeque::new(), Vec::new());
+        for mut puts in objects.into_iter().map(Object::into_requests) {
+            waiting.extend(puts.next());
+            copies.extend(puts);
+        }
+        Self { waiting, putting: Vec::new(), copies }
+    }
+
+    /// Lets the copies go, which tell a recovery that the log has committed their checkpoint.
+    pub(crate) fn put_copies(&mut self) {
+        self.waiting.extend(self.copies.drain(..));
+    }
+
+    /// Returns whether the store has them all.
+    pub(crate) fn advance(&mut self, cx: &mut Context) -> bool {
+        self.putting.retain(|put| !matches!(cx.store.reply(*put), Some(Some(ObjectReply::Stored))));
+        while self.putting.len() < cx.config.tuning.objects.puts_at_once
+            && let Some(put) = self.waiting.pop_front()
+        {
+            self.putting.push(cx.request(put));
+        }
+        self.putting.is_empty() && self.copies.is_empty()
+    }
+
+    pub(crate) fn stop(&self, cx: &mut Context) {
+        self.putting.iter().for_each(|put| cx.store.abandon(*put));
+    }
+}

@@ -1,0 +1,121 @@
+//! The owner of sleep and storage: the catalog, and every image on its way to or from the object store.
+//!
+//! `checkpoints` uploads what has changed, and `snapshotting` keeps images short. An idle actor goes
+//! to `sleep`, early if there is `crowding`, and `waking` fetches it again. `compaction` and `garbage`
+//! keep the store small.
+
+mod checkpoints;
+mod compaction;
+mod crowding;
+mod garbage;
+mod sleep;
+mod snapshotting;
+mod waking;
+
+use self::checkpoints::Checkpoints;
+use self::compaction::Compaction;
+use self::crowding::Crowding;
+use super::actors::{Actors, Slot};
+use super::parts::Parts;
+use crate::actor::only_ages;
+use crate::cold_storage::{Catalog, Fetcher, References};
+use crate::context::Budget;
+use crate::ids::{ActorId, Range};
+use crate::jobs::Errand;
+use crate::log::Record;
+use crate::object_layout::Place;
+
+pub(crate) struct Storage {
+    catalog: Catalog,
+    /// How many actors have both a slot and a row of the catalog.
+    awake_in_catalog: usize,
+    checkpoints: Checkpoints,
+    references: References,
+    fetcher: Fetcher,
+    compaction: Compaction,
+    crowding: Crowding,
+}
+
+impl Storage {
+    pub(super) fn new() -> Self {
+        Self {
+            catalog: Catalog::default(),
+            awake_in_catalog: 0,
+            checkpoints: Checkpoints::default(),
+            references: References::default(),
+            fetcher: Fetcher::new(Errand::Waking),
+            compaction: Compaction::default(),
+            crowding: Crowding::default(),
+        }
+    }
+
+    pub(super) fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// How many actors have no slot.
+    pub(super) fn sleepers(&self) -> usize {
+        self.catalog.len() - self.awake_in_catalog
+    }
+
+    /// Does its work for as long as the budget lasts.
+    pub(super) fn advance(&mut self, parts: &mut Parts, budget: Budget) {
+        self.advance_checkpoint(parts, budget);
+        self.advance_compaction(parts, budget);
+        self.advance_crowding(parts, budget);
+    }
+
+    /// Every slot begins here, so that no checkpoint misses it.
+    pub(super) fn add_slot(&mut self, actors: &mut Actors, id: ActorId, mut slot: Slot) {
+        slot.is_in_catalog = self.catalog.contains(id);
+        self.awake_in_catalog += usize::from(slot.is_in_catalog);
+        if slot.image.is_dirty() {
+            self.checkpoints.before_change(id, &mut slot);
+        }
+        actors.insert(id, slot);
+    }
+
+    /// And every slot ends here.
+    pub(super) fn remove_slot(&mut self, actors: &mut Actors, id: ActorId) -> Box<Slot> {
+        let mut slot = actors.remove(id);
+        self.checkpoints.capture(id, &mut slot);
+        self.awake_in_catalog -= usize::from(slot.is_in_catalog);
+        self.fetcher.cancel(id);
+        slot
+    }
+
+    /// Must be called before `entries` are added to the actor's image.
+    pub(super) fn before_entries(&mut self, id: ActorId, slot: &mut Slot, entries: &[u8]) {
+        // A sweep that only ages absent sessions is rarely worth an upload. Moves carry every such
+        // entry, and a recovery that lacks some only lets those sessions expire a little later.
+        slot.usage.ageings = if only_ages(entries) { slot.usage.ageings + 1 } else { 0 };
+        match slot.usage.ageings {
+            ageings if ageings == 0 || (ageings > 1 && ageings.is_power_of_two()) => {
+                self.checkpoints.before_change(id, slot)
+            }
+            _ => self.checkpoints.capture(id, slot),
+        }
+    }
+
+    /// Gives the actor a new row of the catalog.
+    pub(super) fn log_place(
+        &mut self,
+        Parts { cx, log, actors, .. }: &mut Parts,
+        id: ActorId,
+        place: Place,
+    ) {
+        if let Some(sleep) = place.wake.sleep() {
+            cx.clock.witness(sleep.time);
+        }
+        actors.agenda.note_row(id, place.wake);
+        self.checkpoints.log_change(log, &Record::Stored(id, place.clone()));
+        self.catalog.insert(id, place);
+    }
+
+    /// Removes the rows in `range`, and logs the `record` that says so.
+    pub(super) fn remove_rows(&mut self, parts: &mut Parts, range: Range, record: &Record) {
+        self.catalog.remove(range);
+        parts.actors.agenda.forget(range);
+        self.checkpoints.log_change(parts.log, record);
+    }
+}

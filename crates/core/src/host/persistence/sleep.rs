@@ -1,0 +1,55 @@
+//! Lets idle actors leave memory.
+
+use super::Storage;
+use crate::api::tuning::snapshots::WAKE_EARLY;
+use crate::context::Context;
+use crate::host::actors::discard_slots;
+use crate::host::actors::{Slot, SnapshotJob, Stay};
+use crate::host::parts::Parts;
+use crate::ids::ActorId;
+use crate::object_layout::{Place, Sleep, Wake};
+
+impl Slot {
+    /// When the actor would have to wake if it slept now, or `None` if it must stay awake.
+    pub(super) fn wake_if_asleep(&self, cx: &Context) -> Option<Wake> {
+        if let Stay::Asleep(wake) = self.stay {
+            return Some(wake);
+        }
+        let actor = self.idle_actor().filter(|_| !self.expects_work())?;
+        if !actor.is_at_rest() {
+            let time = cx.clock.time().max(actor.time());
+            let due = Some(time + cx.config.session_timeout + WAKE_EARLY);
+            let may_sleep = self.stay == Stay::CrowdedOut
+                && actor.only_remembers_letters()
+                && !actor.is_blank();
+            return may_sleep.then_some(Wake::ToForget(Sleep { due, parked: 0, time }));
+        }
+        let too_soon = cx.clock.time() + cx.config.sleep_after / 4 + WAKE_EARLY;
+        actor.alarm().is_none_or(|due| due > too_soon).then(|| actor.wake(cx.clock.time()))
+    }
+
+    /// The actor's place in the object store, if it could go to sleep without another upload.
+    pub(in crate::host) fn place_to_sleep(&self, cx: &Context) -> Option<Place> {
+        let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image())
+            && self.snapshot_job == SnapshotJob::None;
+        let first = self.image.only_extent().filter(|_| is_bare)?;
+        Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
+    }
+}
+
+impl Storage {
+    /// Takes an idle actor one step towards sleep: a bare snapshot, its upload, and out of memory.
+    pub(in crate::host) fn put_to_sleep(&mut self, parts: &mut Parts, id: ActorId) {
+        let Some(slot) = parts.actors.get_mut(id) else { return };
+        if let Some(place) = slot.place_to_sleep(parts.cx) {
+            discard_slots(parts.cx, vec![self.remove_slot(parts.actors, id)]);
+            self.log_place(parts, id, place);
+            parts.cx.counters.sleeps += 1;
+        } else if slot.wake_if_asleep(parts.cx).is_some()
+            && let Some(actor) = &slot.actor
+            && !(actor.has_bare_image() && slot.image.is_new())
+        {
+            slot.chores.snapshot = true;
+        }
+    }
+}

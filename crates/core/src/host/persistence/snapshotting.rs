@@ -1,0 +1,92 @@
+//! Decides when an actor gets a new snapshot, and replaces its image with that.
+//!
+//! A large state is written from a frozen clone on another worker, so that the actor itself never stops.
+
+use std::sync::Arc;
+
+use super::Storage;
+use crate::actor::{Report, Setup};
+use crate::api::tuning::snapshots::{LEAST_ENTRY_BYTES, MOST_ENTRY_BYTES};
+use crate::api::tuning::turns::LARGE_BYTES;
+use crate::api::warning::Warning;
+use crate::api::work::{JobId, Lane};
+use crate::context::Context;
+use crate::host::actors::{Slot, SnapshotJob};
+use crate::host::parts::Parts;
+use crate::ids::ActorId;
+use crate::jobs::{JobResult, Written};
+use crate::object_layout::Snapshot;
+
+impl Storage {
+    /// Takes in the snapshot that was asked for, or asks for the next one.
+    pub(in crate::host) fn take_snapshot(
+        &mut self,
+        Parts { cx, actors, shards, .. }: &mut Parts,
+        setup: &Arc<Setup>,
+        id: ActorId,
+        report: &mut Report,
+    ) {
+        let slot = actors.get_mut(id).expect("it was visited");
+        if !shards.is_at_home(id) {
+            return report.draft.take().into_iter().for_each(|draft| cx.discard(draft));
+        }
+        let covered = slot.image.entry_bytes();
+        if let Some(snapshot) = report.snapshot.take() {
+            (slot.snapshot_job, slot.holds_ended_state) = (SnapshotJob::None, false);
+            slot.actor.iter_mut().for_each(|actor| actor.forget_ended_state());
+            self.rebase(cx, (id, slot), snapshot, covered);
+        } else if let Some((runtime, draft)) = report.draft.take() {
+            let setup = setup.clone();
+            slot.snapshot_job = SnapshotJob::Running(cx.spawn(Lane::Bulk, move |worker| {
+                let state = draft.write(&setup, worker);
+                JobResult::Snapshot(Box::new(Written { actor: id, runtime, covered, state }))
+            }));
+        } else if slot.actor.as_ref().is_some_and(|it| it.halt().is_none()) {
+            slot.chores.snapshot |= is_due_a_snapshot(slot);
+        }
+    }
+
+    pub(in crate::host) fn take_written(
+        &mut self,
+        parts: &mut Parts,
+        job: JobId,
+        written: Written,
+    ) {
+        let (Parts { cx, actors, shards, .. }, id) = (&mut *parts, written.actor);
+        let slot = actors.get_mut(id).filter(|it| it.snapshot_job == SnapshotJob::Running(job));
+        let Some(slot) = slot else { return cx.discard(written) };
+        let Written { runtime, covered, state, .. } = written;
+        slot.snapshot_job = SnapshotJob::None;
+        match state {
+            Ok(state) if shards.is_at_home(id) => {
+                self.rebase(cx, (id, slot), Snapshot { runtime, state }, covered);
+                self.note_if_idle(parts, id);
+            }
+            Ok(state) => cx.discard(state),
+            Err(why) => {
+                (slot.snapshot_job, slot.chores.snapshot) = (SnapshotJob::Failed, true);
+                cx.warn(Warning::CrashWouldHalt { actor: id, why });
+            }
+        }
+    }
+
+    fn rebase(
+        &mut self,
+        cx: &mut Context,
+        (id, slot): (ActorId, &mut Slot),
+        snapshot: Snapshot,
+        covered: usize,
+    ) {
+        self.checkpoints.before_change(id, slot);
+        // Freeing a large buffer takes long.
+        let old = (slot.image.bytes() > LARGE_BYTES).then(|| slot.image.contents());
+        slot.image.rebase(snapshot, covered);
+        old.into_iter().for_each(|old| cx.discard(old));
+    }
+}
+
+fn is_due_a_snapshot(Slot { image, snapshot_job, .. }: &Slot) -> bool {
+    let most_bytes = (2 * image.snapshot_bytes()).clamp(LEAST_ENTRY_BYTES, MOST_ENTRY_BYTES);
+    (image.entry_bytes() > most_bytes || image.has_outgrown_its_place())
+        && !matches!(snapshot_job, SnapshotJob::Running(_))
+}

@@ -1,0 +1,106 @@
+//! Loads sleeping actors from the object store.
+
+use super::Storage;
+use crate::api::errors::DataError;
+use crate::context::Context;
+use crate::host::actors::{Actors, Obstacle, Slot, State};
+use crate::host::parts::Parts;
+use crate::ids::ActorId;
+use crate::jobs::Fetched;
+use crate::object_layout::{Image, Wake};
+
+impl Storage {
+    /// Gives a sleeping actor a slot. Returns whether there is such an actor, asleep or awake.
+    pub(in crate::host) fn wake(&mut self, actors: &mut Actors, id: ActorId) -> bool {
+        if actors.get(id).is_none() {
+            let Some(place) = self.catalog.get(id) else { return false };
+            let mut slot = Slot::new(Image::at(place));
+            slot.chores.resend = true;
+            self.add_slot(actors, id, slot);
+        }
+        true
+    }
+
+    pub(in crate::host) fn is_stored(&self, id: ActorId) -> bool {
+        self.catalog.get(id).is_some()
+    }
+
+    pub(in crate::host) fn was_awake_when_stored(&self, id: ActorId) -> bool {
+        self.catalog.get(id).is_some_and(|place| place.wake == Wake::Now)
+    }
+
+    /// Asks the store for the images that are missing. A shard that a live source sends may yet get
+    /// them from there.
+    pub(in crate::host) fn fetch(&mut self, Parts { cx, actors, shards, .. }: &mut Parts) {
+        let here = actors.blocked_by(Obstacle::Unfetched).filter(|id| shards.get(*id).is_some());
+        for id in here.collect::<Vec<_>>() {
+            let obstacle = match self.was_awake_when_stored(id) {
+                true => Obstacle::Recovering,
+                false => Obstacle::Fetching,
+            };
+            self.ask_for(id, actors.enter(id, State::Blocked(obstacle)));
+        }
+        self.fetcher.is_paused =
+            self.is_overcrowded(cx) && actors.blocked_by(Obstacle::Recovering).next().is_none();
+        self.fetcher.advance(cx);
+    }
+
+    /// Asks for what the actor's image lacks, unless that has been done.
+    pub(in crate::host) fn ask_for(&mut self, id: ActorId, slot: &Slot) {
+        let missing = slot.image.missing();
+        if missing.is_empty() || self.fetcher.is_fetching(id) {
+            return;
+        }
+        let is_awaited = slot.is_awaited() || slot.remedy.is_some();
+        if is_awaited || self.was_awake_when_stored(id) {
+            self.fetcher.fetch(id, missing);
+        } else {
+            self.fetcher.fetch_ahead(id, missing);
+        }
+    }
+
+    /// Notes that somebody waits for the actor now.
+    pub(in crate::host) fn hurry(&mut self, id: ActorId) {
+        self.fetcher.hurry(id);
+    }
+
+    /// Returns the actors whose images turned out to be lost.
+    pub(in crate::host) fn take_fetched(
+        &mut self,
+        cx: &mut Context,
+        actors: &mut Actors,
+        fetched: Fetched,
+    ) -> Vec<(ActorId, DataError)> {
+        let mut lost = Vec::new();
+        for (id, extents) in self.fetcher.gather(fetched) {
+            let Some(slot) = actors.get_mut(id).filter(|it| !it.image.is_loaded()) else {
+                continue;
+            };
+            if let Err(why) = extents.and_then(|extents| slot.image.fill(extents)) {
+                lost.push((id, why));
+                continue;
+            }
+            cx.counters.fetches += 1;
+            match actors.note_loaded(id) {
+                slot if slot.is_asleep() => self.upload_anew(id, slot),
+                _ => actors.make_ready(id),
+            }
+        }
+        lost
+    }
+
+    /// Whether the actor waits for an object that stays unreadable though the store works.
+    pub(in crate::host) fn fetches_in_vain(&self, id: ActorId) -> bool {
+        self.fetcher.is_in_vain(id)
+    }
+
+    /// How many actors wait for the object store to give their images.
+    pub(crate) fn waking(&self) -> usize {
+        self.fetcher.waiting()
+    }
+
+    /// Describes each object that can't be read.
+    pub(crate) fn unreadable_objects(&self) -> impl Iterator<Item = String> {
+        self.fetcher.problems()
+    }
+}

@@ -1,0 +1,658 @@
+//! The [deduplicator](decant_core::api::calls), which makes one subject's calls by HTTP.
+//!
+//! A key has two deduplicators, its *twins*: one for the subject's tokens with `backend`, and one for those without. Each
+//! has its own limits, and neither sees the other's answers. So before a deduplicator makes a new call, it notes that and
+//! has its twin [`Look`] for the very same one. If both do so at once, the player's gives way.
+//!
+//! A failure leaves its key free, so a try that its caller has given up could run after that failure was told. But a
+//! door passes a call on only once its join is answered, and only if its caller is still connected then. So the deduplicator
+//! makes no call whose session is older than a failure of its key.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use decant_core::api::calls::{
+    Call, DEDUPLICATOR, Forwarded, IdempotencyKey, Outcome, deduplicator_of,
+};
+use decant_core::api::game::has_run;
+use decant_core::api::once::{self, ONCE};
+use decant_core::api::tuning::calls::{
+    ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DEDUPLICATOR_SWEEP, DEDUPLICATOR_SWEEP_LEEWAY,
+    PLAYER_RECEIPT_BYTES, RECEIPT_BYTES, RECEIPTS_KEPT, RUNNING_KEY_COUNTS_FOR,
+    RUNNING_KEYS_OF_A_PLAYER, UNANSWERED_KEYS_OF_A_PLAYER, WAITING_REPEATS,
+};
+use decant_core::api::tuning::limits::MAX_BODY_BYTES;
+use decant_data::data;
+use decant_wire::typed;
+
+use crate::{
+    Actor, Address, Asker, Client, Code, Context, Failure, Handle, HandleLater, Inbox, Map, Missed,
+    Sender, SessionId, Set, message,
+};
+
+#[data]
+#[derive(Default)]
+pub(crate) struct Deduplicator {
+    receipts: Map<String, Receipt>,
+    /// The keys of the calls that have ended, by when they did.
+    by_age: Set<(SystemTime, String)>,
+    receipt_bytes: u64,
+    /// The actors that a player has called since the last sweep.
+    called: Set<Address>,
+    /// How many sessions are open, and how many letters have no answer yet.
+    under_way: u64,
+    /// When each of a player's running calls with keys began, unless that is long ago.
+    #[data(added)]
+    begun: Map<String, SystemTime>,
+    /// The actor of each such call, however long ago it began.
+    #[data(added)]
+    unanswered: Map<String, Address>,
+    /// The keys of the running calls that still wait for their twin's answer.
+    #[data(added)]
+    looking: Set<String>,
+    /// The twins that wait for the end of a running call.
+    #[data(added)]
+    lookers: Map<String, Asker<Look>>,
+    /// The twins that had no key at all. They needn't be asked until they have asked here.
+    #[data(added)]
+    empty_twins: Set<Address>,
+    /// When it started, or was last swept.
+    #[data(added)]
+    swept_at: Option<SystemTime>,
+    /// The beginnings of the last periods that were swept on time. Receipts age only in those, since the clock can step.
+    #[data(added)]
+    whole_periods: Set<SystemTime>,
+    /// The steady time of `swept_at`.
+    #[data(added)]
+    swept_steadily_at: Option<SystemTime>,
+    #[data(added)]
+    overtaking: Option<Overtaking>,
+}
+
+/// Tells which tries a failure of their key has overtaken.
+#[data]
+#[derive(Default)]
+struct Overtaking {
+    failures: u64,
+    /// The sessions whose calls are yet to come, with the number of failures before each.
+    awaited: Map<SessionId, u64>,
+    /// The last failure of each key, by a hash that bounds their number. A key that shares one only has to try again.
+    last_failures: Map<u16, u64>,
+}
+
+impl Overtaking {
+    fn await_call(&mut self, session: SessionId) {
+        self.awaited.insert(session, self.failures);
+    }
+
+    fn note_failure(&mut self, key: &str) {
+        if !self.awaited.is_empty() {
+            self.failures += 1;
+            self.last_failures.insert(Self::hash(key), self.failures);
+        }
+    }
+
+    /// Awaits the session no longer, and returns whether this key has failed since it began.
+    fn take(&mut self, session: SessionId, key: Option<&str>) -> bool {
+        let before = self.awaited.remove(&session);
+        let last = key.and_then(|key| self.last_failures.get(&Self::hash(key)).copied());
+        if self.awaited.is_empty() && !self.last_failures.is_empty() {
+            self.last_failures.clear();
+        }
+        before.zip(last).is_some_and(|(before, last)| before < last)
+    }
+
+    fn hash(key: &str) -> u16 {
+        once::id_of(&[key.as_bytes()]) as u16
+    }
+}
+
+/// Asks a twin whether a call has run.
+#[data]
+struct Look {
+    key: IdempotencyKey,
+    is_backends: bool,
+}
+message!(Look, "look" => Found);
+
+#[data]
+enum Found {
+    HasRun,
+    NotThisCall,
+    NoKeys,
+}
+
+/// A call that is made unless its twin has made it.
+#[data]
+struct Unmade {
+    key: IdempotencyKey,
+    to: Address,
+    name: String,
+    letter: Bytes,
+}
+
+#[data]
+struct Receipt {
+    fingerprint: u128,
+    /// A hash of the same that no chosen body can match. The receipts of earlier versions have none.
+    #[data(added)]
+    digest: Option<u64>,
+    progress: Progress,
+}
+
+#[data]
+enum Progress {
+    Running(Vec<Asker<Call>>),
+    Ended(Outcome),
+}
+
+/// Who gets the answer to a letter.
+#[data]
+enum Waiting {
+    Caller(Asker<Call>),
+    Receipt(String),
+}
+
+#[data]
+struct Sweep;
+message!(Sweep, "sweep");
+
+const OUTCOME: &str = "outcome";
+const FOUND: &str = "found";
+
+impl Actor for Deduplicator {
+    const KIND: &str = DEDUPLICATOR;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Call>().internal::<Look>().internal::<Sweep>();
+        inbox.untyped_answer(FOUND, |deduplicator, answer, then, cx| {
+            let found = answer.map(|it| typed::decode_whole(it).expect("a deduplicator wrote it"));
+            deduplicator.take_found(
+                found,
+                typed::decode_whole(then).expect("this deduplicator wrote it"),
+                cx,
+            );
+            Ok(())
+        });
+        inbox.untyped_answer(OUTCOME, |deduplicator, answer, then, cx| {
+            deduplicator.take_answer(
+                answer,
+                typed::decode_whole(then).expect("this deduplicator wrote it"),
+                cx,
+            );
+            Ok(())
+        });
+        inbox.untyped_answer(ONCE, |deduplicator, answer, then, cx| {
+            let (id, key): (u64, String) =
+                typed::decode_whole(then).expect("this deduplicator wrote it");
+            // After a salvage it may be the answer to a letter of a turn that is lost.
+            if deduplicator
+                .receipts
+                .get(&key)
+                .is_some_and(|it| id_of(cx.address(), &key, it.fingerprint) == id)
+            {
+                deduplicator.take_answer(answer, Waiting::Receipt(key), cx);
+            }
+            Ok(())
+        });
+    }
+
+    fn on_start(&mut self, cx: &mut Context<Self>) {
+        (self.swept_at, self.swept_steadily_at) = (Some(cx.now()), Some(cx.steady_time()));
+        cx.tick(DEDUPLICATOR_SWEEP, Missed::Skip, Sweep);
+    }
+
+    fn on_join(&mut self, session: SessionId, _: &Client, _: &mut Context<Self>) {
+        self.under_way += 1;
+        self.overtaking.get_or_insert_default().await_call(session);
+    }
+
+    fn on_leave(&mut self, session: SessionId, _: &Client, _: &Failure, _: &mut Context<Self>) {
+        self.under_way = self.under_way.saturating_sub(1);
+        self.overtaking.get_or_insert_default().take(session, None);
+    }
+}
+
+impl HandleLater<Call> for Deduplicator {
+    fn handle_later(&mut self, call: Call, asker: Asker<Call>, cx: &mut Context<Self>) {
+        let text = call.key.as_ref().map(|key| key.text.clone());
+        let is_overtaken = matches!(cx.sender(), Sender::Session(session, _)
+            if self.overtaking.get_or_insert_default().take(session, text.as_deref()));
+        let known =
+            call.key.as_ref().and_then(|key| Some((self.receipts.get_mut(&key.text)?, key)));
+        match known {
+            Some((receipt, key)) if !receipt.is_for(&call, key) => {
+                self.overtaking.get_or_insert_default().note_failure(&key.text);
+                cx.answer(asker, Outcome::KeyIsTaken);
+            }
+            Some((Receipt { progress: Progress::Ended(outcome), .. }, _)) => {
+                cx.answer(asker, outcome.clone());
+            }
+            Some((Receipt { progress: Progress::Running(askers), .. }, _)) => {
+                askers.push(asker);
+                askers.drain(..askers.len().saturating_sub(WAITING_REPEATS));
+            }
+            None if is_overtaken => {
+                let why = try_again("another try with this key has failed since this one began");
+                cx.answer(asker, Outcome::Failed(why));
+            }
+            None => {
+                if let Err(why) = self.forward(call, asker, cx) {
+                    text.iter()
+                        .for_each(|key| self.overtaking.get_or_insert_default().note_failure(key));
+                    cx.answer(asker, Outcome::Failed(why));
+                }
+            }
+        }
+    }
+}
+
+impl HandleLater<Look> for Deduplicator {
+    fn handle_later(&mut self, look: Look, asker: Asker<Look>, cx: &mut Context<Self>) {
+        let Look { key: IdempotencyKey { text, fingerprint }, is_backends } = look;
+        if let Sender::Actor(twin) = cx.sender() {
+            self.empty_twins.remove(twin);
+        }
+        let gives_way = is_backends && self.looking.contains(&text);
+        let same = self.receipts.get(&text).filter(|it| it.fingerprint == fingerprint);
+        match same.map(|it| &it.progress) {
+            Some(Progress::Ended(_)) => cx.answer(asker, Found::HasRun),
+            Some(Progress::Running(_)) if !gives_way => _ = self.lookers.insert(text, asker),
+            _ if self.receipts.is_empty() => cx.answer(asker, Found::NoKeys),
+            _ => cx.answer(asker, Found::NotThisCall),
+        }
+        // A player's count of actors lasts until the sweep.
+        if self.called.is_empty() {
+            self.end_if_idle(cx);
+        }
+    }
+}
+
+impl Deduplicator {
+    fn forward(
+        &mut self,
+        call: Call,
+        asker: Asker<Call>,
+        cx: &mut Context<Self>,
+    ) -> Result<(), Failure> {
+        let digest = call.key.as_ref().map(|_| digest_of(&call));
+        let Call { to, name, body, key } = call;
+        let from @ Sender::Session(session, client) = cx.sender() else {
+            return Err(Failure::new(Code::Denied, "only a door makes calls"));
+        };
+        // A letter that its receiver can't read would wait there for another release.
+        cx.game().check(to.kind(), (&name, &body), from)?;
+        self.forget_old_beginnings(cx.now());
+        self.check_room(client, &to, key.is_some())?;
+        let (backend, letter) = (client.backend, Forwarded::seal(session, client, body));
+        if let Some(key) = &key {
+            let twin = deduplicator_of(&client.subject, !backend, key.text.as_bytes());
+            let call = Unmade { key: key.clone(), to: to.clone(), name, letter };
+            if self.empty_twins.contains(&twin) {
+                call.make(cx)?;
+            } else {
+                let look = Look { key: key.clone(), is_backends: backend };
+                let look = typed::pack(&look).expect("it is plain data");
+                cx.ask_untyped(&twin, look, (FOUND, &call)).map_err(try_again)?;
+                self.looking.insert(key.text.clone());
+            }
+        } else {
+            let message = decant_wire::Message { name, body: letter };
+            cx.ask_untyped(&to, message, (OUTCOME, &Waiting::Caller(asker))).map_err(try_again)?;
+        }
+        self.under_way += 1;
+        self.called.extend((!backend).then(|| to.clone()));
+        if let Some(IdempotencyKey { text, fingerprint }) = key {
+            self.begun.extend((!backend).then(|| (text.clone(), cx.now())));
+            self.unanswered.extend((!backend).then(|| (text.clone(), to)));
+            let progress = Progress::Running(vec![asker]);
+            self.receipts.insert(text, Receipt { fingerprint, digest, progress });
+        }
+        Ok(())
+    }
+
+    fn take_found(&mut self, found: Result<Found, &Failure>, call: Unmade, cx: &mut Context<Self>) {
+        let key = call.key.text.clone();
+        // After a salvage it may be a second answer, or one to a turn that is lost.
+        if !self.looking.contains(&key)
+            || self.receipts.get(&key).is_none_or(|it| it.fingerprint != call.key.fingerprint)
+        {
+            return;
+        }
+        self.looking.remove(&key);
+        if let (Ok(Found::NoKeys), Sender::Actor(twin)) = (&found, cx.sender()) {
+            self.empty_twins.insert(twin.clone());
+        }
+        let has_run = matches!(found, Ok(Found::HasRun));
+        let outcome = match found {
+            // The actor may have judged the caller by `backend`, so its answer is none for this one.
+            Ok(Found::HasRun) => Outcome::Failed(Failure::new(
+                Code::Ended,
+                "it has run before, under a token that differs in `backend`",
+            )),
+            Ok(Found::NotThisCall | Found::NoKeys) => match call.make(cx) {
+                Ok(()) => return,
+                Err(why) => Outcome::Failed(why),
+            },
+            Err(why) => Outcome::Failed(try_again(&why.reason)),
+        };
+        self.end_call(Waiting::Receipt(key), outcome, has_run, cx);
+    }
+
+    fn end_if_idle(&self, cx: &mut Context<Self>) {
+        if self.receipts.is_empty() && self.under_way == 0 {
+            cx.end();
+        }
+    }
+
+    /// Calls that wait at a stopped actor must not keep the player from all others.
+    fn forget_old_beginnings(&mut self, now: SystemTime) {
+        self.begun.retain(|_, began| now < *began + RUNNING_KEY_COUNTS_FOR);
+    }
+
+    fn check_room(&self, client: &Client, to: &Address, has_key: bool) -> Result<(), Failure> {
+        let most_bytes = if client.backend { BACKEND_RECEIPT_BYTES } else { PLAYER_RECEIPT_BYTES };
+        let running = (self.receipts.len() - self.by_age.len()) as u64;
+        let reason = if has_key && self.receipt_bytes + running * RECEIPT_BYTES >= most_bytes {
+            "too much is kept for this subject's idempotency keys of the last day".into()
+        } else if has_key && self.begun.len() >= RUNNING_KEYS_OF_A_PLAYER as usize {
+            format!("a player may have {RUNNING_KEYS_OF_A_PLAYER} calls with keys under way")
+        } else if has_key
+            && (self.unanswered.len() >= UNANSWERED_KEYS_OF_A_PLAYER
+                || self.unanswered.values().filter(|it| *it == to).count()
+                    >= RUNNING_KEYS_OF_A_PLAYER as usize)
+        {
+            "too many of this player's earlier calls with keys have no answer yet".into()
+        } else if self.called.len() >= ACTORS_OF_A_PLAYER && !self.called.contains(to) {
+            format!("a player may call {ACTORS_OF_A_PLAYER} actors in an hour")
+        } else {
+            return Ok(());
+        };
+        Err(Failure::new(Code::Limited, reason))
+    }
+
+    fn take_answer(
+        &mut self,
+        answer: Result<&Bytes, &Failure>,
+        waiting: Waiting,
+        cx: &mut Context<Self>,
+    ) {
+        if let Waiting::Receipt(key) = &waiting
+            && !matches!(
+                self.receipts.get(key),
+                Some(Receipt { progress: Progress::Running(_), .. })
+            )
+        {
+            return;
+        }
+        // Any other failure has changed nothing, so its call may be made again.
+        let has_run = answer.err().is_none_or(has_run);
+        let outcome = match answer {
+            Ok(body) if body.len() + RECEIPT_BYTES as usize > MAX_BODY_BYTES => Outcome::Failed(
+                Failure::new(Code::Expired, "it has run, but its answer is too large for a call"),
+            ),
+            Ok(body) => Outcome::Answer(Bytes::copy_from_slice(body)),
+            // It was parked and came back. Those codes would tell the caller not to try again.
+            Err(why) if !has_run && matches!(why.code, Code::Expired | Code::Ended) => {
+                Outcome::Failed(Failure::new(Code::Halted, why.reason.clone()))
+            }
+            Err(why) => Outcome::Failed(why.clone()),
+        };
+        self.end_call(waiting, outcome, has_run, cx);
+    }
+
+    /// Answers all who wait for a call, and keeps its outcome if it `has_run` through this deduplicator.
+    fn end_call(
+        &mut self,
+        waiting: Waiting,
+        outcome: Outcome,
+        has_run: bool,
+        cx: &mut Context<Self>,
+    ) {
+        self.under_way = self.under_way.saturating_sub(1);
+        let askers = match waiting {
+            Waiting::Caller(asker) => vec![asker],
+            Waiting::Receipt(key) => {
+                self.begun.remove(&key);
+                self.unanswered.remove(&key);
+                if let Some(twin) = self.lookers.remove(&key) {
+                    cx.answer(twin, if has_run { Found::HasRun } else { Found::NotThisCall });
+                }
+                self.end_receipt(key, has_run.then(|| outcome.clone()), cx.now())
+            }
+        };
+        askers.into_iter().for_each(|asker| cx.answer(asker, outcome.clone()));
+    }
+
+    /// Keeps the outcome, or forgets the key if there is none to keep. Returns who waits for it.
+    fn end_receipt(
+        &mut self,
+        key: String,
+        outcome: Option<Outcome>,
+        now: SystemTime,
+    ) -> Vec<Asker<Call>> {
+        let Some(Receipt { fingerprint, digest, progress: Progress::Running(askers) }) =
+            self.receipts.remove(&key)
+        else {
+            unreachable!("it was just seen to run");
+        };
+        if let Some(outcome) = outcome {
+            let receipt = Receipt { fingerprint, digest, progress: Progress::Ended(outcome) };
+            self.receipt_bytes += receipt.weight(&key);
+            self.by_age.insert((now, key.clone()));
+            self.receipts.insert(key, receipt);
+        } else {
+            self.overtaking.get_or_insert_default().note_failure(&key);
+        }
+        askers
+    }
+}
+
+impl Unmade {
+    fn make(self, cx: &mut Context<Deduplicator>) -> Result<(), Failure> {
+        let Self { key: IdempotencyKey { text, fingerprint }, to, name, letter } = self;
+        let then = (id_of(cx.address(), &text, fingerprint), text);
+        let message = decant_wire::Message { name, body: letter };
+        cx.ask_untyped(&to, message, (ONCE, &then)).map_err(try_again)
+    }
+}
+
+fn try_again(why: impl ToString) -> Failure {
+    Failure::new(Code::Halted, why.to_string())
+}
+
+fn id_of(deduplicator: &Address, key: &str, fingerprint: u128) -> u64 {
+    once::id_of(&[deduplicator.as_str().as_bytes(), key.as_bytes(), &fingerprint.to_le_bytes()])
+}
+
+fn digest_of(Call { to, name, body, .. }: &Call) -> u64 {
+    once::id_of(&[to.as_str().as_bytes(), name.as_bytes(), body])
+}
+
+impl Receipt {
+    fn is_for(&self, call: &Call, key: &IdempotencyKey) -> bool {
+        self.fingerprint == key.fingerprint && self.digest.is_none_or(|it| it == digest_of(call))
+    }
+
+    fn weight(&self, key: &str) -> u64 {
+        let outcome = match &self.progress {
+            Progress::Ended(Outcome::Answer(body)) => body.len(),
+            Progress::Ended(Outcome::Failed(why)) => why.reason.len(),
+            _ => 0,
+        };
+        RECEIPT_BYTES + (2 * key.len() + outcome) as u64
+    }
+}
+
+impl Handle<Sweep> for Deduplicator {
+    fn handle(&mut self, _: Sweep, cx: &mut Context<Self>) {
+        self.called.clear();
+        self.drop_old_receipts(cx.now(), cx.steady_time());
+        self.end_if_idle(cx);
+    }
+}
+
+impl Deduplicator {
+    fn drop_old_receipts(&mut self, now: SystemTime, steady: SystemTime) {
+        let began = self.swept_steadily_at.replace(steady);
+        let has_passed =
+            began.is_some_and(|it| it + DEDUPLICATOR_SWEEP <= steady + DEDUPLICATOR_SWEEP_LEEWAY);
+        let is_whole = |began: &SystemTime| {
+            let span = now.duration_since(*began);
+            has_passed
+                && span.is_ok_and(|it| it.abs_diff(DEDUPLICATOR_SWEEP) <= DEDUPLICATOR_SWEEP_LEEWAY)
+        };
+        self.whole_periods.extend(self.swept_at.replace(now).filter(is_whole));
+        // One more, for the leeway, and since the steady time begins anew after a stop of all nodes.
+        if self.whole_periods.len() as u64 <= RECEIPTS_KEPT.as_secs() / DEDUPLICATOR_SWEEP.as_secs()
+        {
+            return;
+        }
+        let long_ago = self.whole_periods.pop_first().expect("they were just counted");
+        while self.by_age.first().is_some_and(|(ended, _)| *ended <= long_ago) {
+            let (_, key) = self.by_age.pop_first().expect("it was just seen");
+            let receipt = self.receipts.remove(&key).expect("each key has its receipt");
+            self.receipt_bytes -= receipt.weight(&key);
+        }
+    }
+}
+
+/// The call ends a minute before a sweep, and the clock steps just after that sweep.
+#[test]
+fn no_step_of_the_clock_takes_from_the_day_for_which_a_receipt_is_kept() {
+    use std::time::Duration;
+    let at = |minutes: u64| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minutes);
+    for step in [0, 30, 59, 61, 90, 26 * 60, 26 * 60 + 59, 1_000_000] {
+        let mut deduplicator = Deduplicator { swept_at: Some(at(0)), ..Deduplicator::default() };
+        let progress = Progress::Running(Vec::new());
+        deduplicator
+            .receipts
+            .insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
+        deduplicator.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(59));
+        deduplicator.drop_old_receipts(at(60), at(60));
+        let mut sweeps = (60 + step..).filter(|it| *it > 60 && (it % 60 == 0 || *it == 60 + step));
+        let dropped_at = sweeps.find(|minute| {
+            if step >= 60 || minute % 60 == 0 {
+                deduplicator.drop_old_receipts(at(*minute), at(*minute - step));
+            }
+            deduplicator.receipts.is_empty()
+        });
+        let kept = dropped_at.unwrap() - step - 59;
+        assert!(
+            (24 * 60..=27 * 60).contains(&kept),
+            "kept for {kept} minutes with a step of {step}"
+        );
+    }
+}
+
+/// Each step falls between two sweeps, so all of those are on time by the cluster's clock.
+#[test]
+fn many_small_steps_of_the_clock_take_nothing_from_that_day_either() {
+    use std::time::Duration;
+    let at = |minutes: u64| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minutes);
+    for (steps, minutes) in [(0, 0), (3, 50), (30, 59), (100, 1), (100, 5)] {
+        let mut deduplicator = Deduplicator::default();
+        let progress = Progress::Running(Vec::new());
+        deduplicator
+            .receipts
+            .insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
+        deduplicator.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(0));
+        let kept = (0..200).find_map(|hour| {
+            let passed = 60 * hour - minutes * hour.min(steps);
+            deduplicator.drop_old_receipts(at(60 * hour), at(passed));
+            deduplicator.receipts.is_empty().then_some(passed)
+        });
+        assert!(kept.unwrap() >= 24 * 60, "kept for {kept:?} minutes with {steps} of {minutes}");
+    }
+}
+
+#[test]
+fn a_failure_overtakes_only_the_earlier_tries_of_its_key() {
+    let [early, other, keyless, later] =
+        ["a", "b", "c", "d"].map(|name| SessionId::of_client("ann", false, name));
+    let mut tries = Overtaking::default();
+    [early, other, keyless].into_iter().for_each(|it| tries.await_call(it));
+    tries.note_failure("key");
+    tries.await_call(later);
+    assert!(!tries.take(later, Some("key")));
+    assert!(!tries.take(other, Some("another")) && !tries.take(keyless, None));
+    assert!(tries.take(early, Some("key")));
+    tries.note_failure("key");
+    assert!(tries.last_failures.is_empty(), "failures are kept for nobody");
+}
+
+#[test]
+fn calls_that_have_long_waited_are_bounded_at_each_actor_and_in_all() {
+    let mut deduplicator = Deduplicator::default();
+    let taken = [1, 2, 3, 4, 5].map(|shop| {
+        let to = Address::new("shop", &shop.to_string()).unwrap();
+        let is_taken = |key: &u32| {
+            deduplicator.check_room(&Client::default(), &to, true).is_ok()
+                && deduplicator.unanswered.insert(format!("{shop} {key}"), to.clone()).is_none()
+        };
+        (0..100).filter(is_taken).count()
+    });
+    assert_eq!(taken, [8, 8, 8, 8, 0]);
+}
+
+/// An answer's size is known only once its call has run, and then it must be kept.
+#[test]
+#[should_panic(expected = "answers may pass the limit")]
+fn known_issue_a_deduplicator_that_is_nearly_full_takes_one_call_at_a_time() {
+    let mut deduplicator =
+        Deduplicator { receipt_bytes: PLAYER_RECEIPT_BYTES / 2, ..Deduplicator::default() };
+    let is_taken = |key: &u32| {
+        let (to, key) = (Address::new("shop", &key.to_string()).unwrap(), key.to_string());
+        let receipt =
+            Receipt { fingerprint: 0, digest: None, progress: Progress::Running(Vec::new()) };
+        deduplicator.check_room(&Client::default(), &to, true).is_ok()
+            && deduplicator.receipts.insert(key.clone(), receipt).is_none()
+            && deduplicator.unanswered.insert(key, to).is_none()
+    };
+    let taken = (0..100).filter(is_taken).count();
+    assert!(taken <= 1, "{taken} answers may pass the limit");
+}
+
+#[test]
+fn calls_that_have_long_waited_keep_a_player_from_no_others() {
+    let (mut deduplicator, began, to) =
+        (Deduplicator::default(), SystemTime::UNIX_EPOCH, "shop/1".parse().unwrap());
+    deduplicator.begun.extend((0..RUNNING_KEYS_OF_A_PLAYER).map(|key| (key.to_string(), began)));
+    let has_room = [began, began + RUNNING_KEY_COUNTS_FOR].map(|now| {
+        deduplicator.forget_old_beginnings(now);
+        deduplicator.check_room(&Client::default(), &to, true).is_ok()
+    });
+    assert_eq!(has_room, [false, true]);
+}
+
+/// A fingerprint is XXH3 without a secret, so a caller can choose a body that has another's.
+#[test]
+fn a_call_with_anothers_key_and_fingerprint_is_no_repeat_of_it() {
+    let key = IdempotencyKey { text: "order-1".into(), fingerprint: 7 };
+    let [first, other] = ["sword", "crown"].map(|body| Call {
+        to: "shop/1".parse().unwrap(),
+        name: "buy".into(),
+        body: body.into(),
+        key: Some(key.clone()),
+    });
+    let progress = Progress::Running(Vec::new());
+    let receipt = Receipt { fingerprint: 7, digest: Some(digest_of(&first)), progress };
+    assert!(receipt.is_for(&first, &key) && !receipt.is_for(&other, &key));
+    assert!(Receipt { digest: None, ..receipt }.is_for(&first, &key), "an old receipt was lost");
+}
+
+/// Each answer must be kept, and its size shows only once its call has run.
+#[test]
+#[should_panic(expected = "may have to keep")]
+fn known_issue_a_deduplicator_has_room_for_the_answers_of_all_calls_that_it_lets_run() {
+    let (mut deduplicator, to) = (Deduplicator::default(), "shop/1".parse().unwrap());
+    let backend = Client { backend: true, ..Client::default() };
+    while deduplicator.receipts.len() < 1000 && deduplicator.check_room(&backend, &to, true).is_ok()
+    {
+        let progress = Progress::Running(Vec::new());
+        let receipt = Receipt { fingerprint: 0, digest: None, progress };
+        deduplicator.receipts.insert(deduplicator.receipts.len().to_string(), receipt);
+    }
+    let bytes = (deduplicator.receipts.len() * MAX_BODY_BYTES) as u64;
+    assert!(bytes <= BACKEND_RECEIPT_BYTES, "it may have to keep {} MiB", bytes >> 20);
+}
