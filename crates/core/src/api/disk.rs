@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{Index, NodeId, SegmentId};
 
 /// The version of all that is stored: the records in a batch, and the files around them.
-pub const LOG_FORMAT: u32 = 13;
-/// The versions that this release reads. Formats 10, 12 and 13 only add variants to format 9, and format 11 only adds forms to
+pub const LOG_FORMAT: u32 = 14;
+/// The versions that this release reads. Formats 10 and 12 to 14 only add variants to format 9, and format 11 only adds forms to
 /// patches, so all have its marks.
 pub const READ_FORMATS: RangeInclusive<u32> = 8..=LOG_FORMAT;
 

@@ -31,6 +31,24 @@ fn the_log_changes_only_with_its_format() {
     pin(&format!("log-{LOG_FORMAT}"), &layout, advice);
 }
 
+/// Postcard numbers variants and fields by their order, so whatever format 13 had must keep its place.
+#[test]
+fn the_log_has_only_gained_variants_since_format_13() {
+    let [old, new] =
+        [13, LOG_FORMAT].map(|it| std::fs::read_to_string(path_of(&format!("log-{it}"))).unwrap());
+    let type_of =
+        |line: &str| String::from_iter(line.chars().take_while(|it| it.is_alphanumeric()));
+    for name in old.lines().map(type_of) {
+        let [was, is] =
+            [&old, &new].map(|it| Vec::from_iter(it.lines().filter(|it| type_of(it) == name)));
+        let added = is.strip_prefix(&was[..]).unwrap_or_else(|| panic!("{name} has changed"));
+        assert!(
+            added.iter().all(|it| it.starts_with(&format!("{name}::"))),
+            "{name} has a new field"
+        );
+    }
+}
+
 #[test]
 fn every_variant_of_format_8_is_read_as_it_was_written_and_converts() {
     let layout = Layout::of(|layout| {
