@@ -38,7 +38,7 @@ fn the_log_has_only_gained_variants_since_format_13() {
         [13, LOG_FORMAT].map(|it| std::fs::read_to_string(path_of(&format!("log-{it}"))).unwrap());
     let type_of =
         |line: &str| String::from_iter(line.chars().take_while(|it| it.is_alphanumeric()));
-    for name in old.lines().map(type_of) {
+    for name in old.lines().map(type_of).filter(|it| !it.is_empty()) {
         let [was, is] =
             [&old, &new].map(|it| Vec::from_iter(it.lines().filter(|it| type_of(it) == name)));
         let added = is.strip_prefix(&was[..]).unwrap_or_else(|| panic!("{name} has changed"));
