@@ -1,6 +1,6 @@
 # A try ran after its repeat had got 404
 
-**Found by** a tester, a model, who saw it once and left it as a lead. **It is mended in part.**
+**Found by** a tester, a model, who saw it once and left it as a lead. The fix below was partial, and [keeping final failures](../final-failures.md) has replaced it.
 
 **How it showed.** A keyed call got a final 404, and yet had run. That run wasn't kept. To force it, a try's body is held back while its repeat gets 404 and the actor is created. The try then ran, on real nodes, each time.
 

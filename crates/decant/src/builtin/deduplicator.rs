@@ -4,9 +4,8 @@
 //! has its own limits, and neither sees the other's answers. So before a deduplicator makes a new call, it notes that and
 //! has its twin [`Look`] for the very same one. If both do so at once, the player's gives way.
 //!
-//! A failure leaves its key free, so a try that its caller has given up could run after that failure was told. But a
-//! door passes a call on only once its join is answered, and only if its caller is still connected then. So the deduplicator
-//! makes no call whose session is older than a failure of its key.
+//! A final failure is kept as an answer is. So a try that was held up on its way can't run once its caller has been
+//! told of such a failure.
 
 use std::time::SystemTime;
 
@@ -30,7 +29,7 @@ use crate::{
     Sender, SessionId, Set, message,
 };
 
-#[data]
+#[data(retired = "overtaking")]
 #[derive(Default)]
 pub(crate) struct Deduplicator {
     receipts: Map<String, Receipt>,
@@ -65,46 +64,6 @@ pub(crate) struct Deduplicator {
     /// The steady time of `swept_at`.
     #[data(added)]
     swept_steadily_at: Option<SystemTime>,
-    #[data(added)]
-    overtaking: Option<Overtaking>,
-}
-
-/// Tells which tries a failure of their key has overtaken.
-#[data]
-#[derive(Default)]
-struct Overtaking {
-    failures: u64,
-    /// The sessions whose calls are yet to come, with the number of failures before each.
-    awaited: Map<SessionId, u64>,
-    /// The last failure of each key, by a hash that bounds their number. A key that shares one only has to try again.
-    last_failures: Map<u16, u64>,
-}
-
-impl Overtaking {
-    fn await_call(&mut self, session: SessionId) {
-        self.awaited.insert(session, self.failures);
-    }
-
-    fn note_failure(&mut self, key: &str) {
-        if !self.awaited.is_empty() {
-            self.failures += 1;
-            self.last_failures.insert(Self::hash(key), self.failures);
-        }
-    }
-
-    /// Awaits the session no longer, and returns whether this key has failed since it began.
-    fn take(&mut self, session: SessionId, key: Option<&str>) -> bool {
-        let before = self.awaited.remove(&session);
-        let last = key.and_then(|key| self.last_failures.get(&Self::hash(key)).copied());
-        if self.awaited.is_empty() && !self.last_failures.is_empty() {
-            self.last_failures.clear();
-        }
-        before.zip(last).is_some_and(|(before, last)| before < last)
-    }
-
-    fn hash(key: &str) -> u16 {
-        once::id_of(&[key.as_bytes()]) as u16
-    }
 }
 
 /// Asks a twin whether a call has run.
@@ -202,48 +161,45 @@ impl Actor for Deduplicator {
         cx.tick(DEDUPLICATOR_SWEEP, Missed::Skip, Sweep);
     }
 
-    fn on_join(&mut self, session: SessionId, _: &Client, _: &mut Context<Self>) {
+    fn on_join(&mut self, _: SessionId, _: &Client, _: &mut Context<Self>) {
         self.under_way += 1;
-        self.overtaking.get_or_insert_default().await_call(session);
     }
 
-    fn on_leave(&mut self, session: SessionId, _: &Client, _: &Failure, _: &mut Context<Self>) {
+    fn on_leave(&mut self, _: SessionId, _: &Client, _: &Failure, _: &mut Context<Self>) {
         self.under_way = self.under_way.saturating_sub(1);
-        self.overtaking.get_or_insert_default().take(session, None);
     }
 }
 
 impl HandleLater<Call> for Deduplicator {
     fn handle_later(&mut self, call: Call, asker: Asker<Call>, cx: &mut Context<Self>) {
-        let text = call.key.as_ref().map(|key| key.text.clone());
-        let is_overtaken = matches!(cx.sender(), Sender::Session(session, _)
-            if self.overtaking.get_or_insert_default().take(session, text.as_deref()));
+        if call.key.as_ref().is_some_and(|key| self.receipts.contains_key(&as_second_call(key))) {
+            return cx.answer(asker, Outcome::KeyIsTaken);
+        }
         let known =
             call.key.as_ref().and_then(|key| Some((self.receipts.get_mut(&key.text)?, key)));
-        match known {
-            Some((receipt, key)) if !receipt.is_for(&call, key) => {
-                self.overtaking.get_or_insert_default().note_failure(&key.text);
-                cx.answer(asker, Outcome::KeyIsTaken);
-            }
-            Some((Receipt { progress: Progress::Ended(outcome), .. }, _)) => {
-                cx.answer(asker, outcome.clone());
-            }
+        let outcome = match known {
+            Some((receipt, key)) if !receipt.is_for(&call, key) => match receipt.progress {
+                Progress::Ended(_) => Ok(Outcome::KeyIsTaken),
+                // The running call may yet leave the key free, and this refusal must outlast that.
+                Progress::Running(_) => {
+                    self.refuse(as_second_call(key), &call, Outcome::KeyIsTaken, cx)
+                }
+            },
+            Some((Receipt { progress: Progress::Ended(outcome), .. }, _)) => Ok(outcome.clone()),
             Some((Receipt { progress: Progress::Running(askers), .. }, _)) => {
                 askers.push(asker);
                 askers.drain(..askers.len().saturating_sub(WAITING_REPEATS));
+                return;
             }
-            None if is_overtaken => {
-                let why = try_again("another try with this key has failed since this one began");
-                cx.answer(asker, Outcome::Failed(why));
-            }
-            None => {
-                if let Err(why) = self.forward(call, asker, cx) {
-                    text.iter()
-                        .for_each(|key| self.overtaking.get_or_insert_default().note_failure(key));
-                    cx.answer(asker, Outcome::Failed(why));
+            None => match (self.forward(&call, asker, cx), &call.key) {
+                (Ok(()), _) => return,
+                (Err(why), Some(key)) if is_final(&why) => {
+                    self.refuse(key.text.clone(), &call, Outcome::Failed(why), cx)
                 }
-            }
-        }
+                (Err(why), _) => Err(why),
+            },
+        };
+        cx.answer(asker, outcome.unwrap_or_else(Outcome::Failed));
     }
 }
 
@@ -256,7 +212,9 @@ impl HandleLater<Look> for Deduplicator {
         let gives_way = is_backends && self.looking.contains(&text);
         let same = self.receipts.get(&text).filter(|it| it.fingerprint == fingerprint);
         match same.map(|it| &it.progress) {
-            Some(Progress::Ended(_)) => cx.answer(asker, Found::HasRun),
+            Some(Progress::Ended(outcome)) if !is_final_failure(outcome) => {
+                cx.answer(asker, Found::HasRun);
+            }
             Some(Progress::Running(_)) if !gives_way => _ = self.lookers.insert(text, asker),
             _ if self.receipts.is_empty() => cx.answer(asker, Found::NoKeys),
             _ => cx.answer(asker, Found::NotThisCall),
@@ -271,12 +229,12 @@ impl HandleLater<Look> for Deduplicator {
 impl Deduplicator {
     fn forward(
         &mut self,
-        call: Call,
+        call: &Call,
         asker: Asker<Call>,
         cx: &mut Context<Self>,
     ) -> Result<(), Failure> {
-        let digest = call.key.as_ref().map(|_| digest_of(&call));
-        let Call { to, name, body, key } = call;
+        let digest = call.key.as_ref().map(|_| digest_of(call));
+        let Call { to, name, body, key } = call.clone();
         let from @ Sender::Session(session, client) = cx.sender() else {
             return Err(Failure::new(Code::Denied, "only a door makes calls"));
         };
@@ -309,6 +267,22 @@ impl Deduplicator {
             self.receipts.insert(text, Receipt { fingerprint, digest, progress });
         }
         Ok(())
+    }
+
+    /// Keeps the final outcome of a call that isn't made. Without room for that, the caller must try again.
+    fn refuse(
+        &mut self,
+        key: String,
+        call: &Call,
+        outcome: Outcome,
+        cx: &Context<Self>,
+    ) -> Result<Outcome, Failure> {
+        self.check_room_for_key(cx.client().is_some_and(|it| it.backend))?;
+        let fingerprint = call.key.as_ref().map_or(0, |it| it.fingerprint);
+        let (digest, progress) = (Some(digest_of(call)), Progress::Running(Vec::new()));
+        self.receipts.insert(key.clone(), Receipt { fingerprint, digest, progress });
+        self.end_receipt(key, Some(outcome.clone()), cx.now());
+        Ok(outcome)
     }
 
     fn take_found(&mut self, found: Result<Found, &Failure>, call: Unmade, cx: &mut Context<Self>) {
@@ -350,12 +324,21 @@ impl Deduplicator {
         self.begun.retain(|_, began| now < *began + RUNNING_KEY_COUNTS_FOR);
     }
 
-    fn check_room(&self, client: &Client, to: &Address, has_key: bool) -> Result<(), Failure> {
-        let most_bytes = if client.backend { BACKEND_RECEIPT_BYTES } else { PLAYER_RECEIPT_BYTES };
+    fn check_room_for_key(&self, is_backend: bool) -> Result<(), Failure> {
+        let most_bytes = if is_backend { BACKEND_RECEIPT_BYTES } else { PLAYER_RECEIPT_BYTES };
         let running = (self.receipts.len() - self.by_age.len()) as u64;
-        let reason = if has_key && self.receipt_bytes + running * RECEIPT_BYTES >= most_bytes {
-            "too much is kept for this subject's idempotency keys of the last day".into()
-        } else if has_key && self.begun.len() >= RUNNING_KEYS_OF_A_PLAYER as usize {
+        if self.receipt_bytes + running * RECEIPT_BYTES < most_bytes {
+            return Ok(());
+        }
+        let reason = "too much is kept for this subject's idempotency keys of the last day";
+        Err(Failure::new(Code::Limited, reason))
+    }
+
+    fn check_room(&self, client: &Client, to: &Address, has_key: bool) -> Result<(), Failure> {
+        if has_key {
+            self.check_room_for_key(client.backend)?;
+        }
+        let reason = if has_key && self.begun.len() >= RUNNING_KEYS_OF_A_PLAYER as usize {
             format!("a player may have {RUNNING_KEYS_OF_A_PLAYER} calls with keys under way")
         } else if has_key
             && (self.unanswered.len() >= UNANSWERED_KEYS_OF_A_PLAYER
@@ -385,7 +368,6 @@ impl Deduplicator {
         {
             return;
         }
-        // Any other failure has changed nothing, so its call may be made again.
         let has_run = answer.err().is_none_or(has_run);
         let outcome = match answer {
             Ok(body) if body.len() + RECEIPT_BYTES as usize > MAX_BODY_BYTES => Outcome::Failed(
@@ -401,7 +383,7 @@ impl Deduplicator {
         self.end_call(waiting, outcome, has_run, cx);
     }
 
-    /// Answers all who wait for a call, and keeps its outcome if it `has_run` through this deduplicator.
+    /// Answers all who wait for a call, and keeps its outcome if it `has_run` or has failed for good.
     fn end_call(
         &mut self,
         waiting: Waiting,
@@ -418,7 +400,8 @@ impl Deduplicator {
                 if let Some(twin) = self.lookers.remove(&key) {
                     cx.answer(twin, if has_run { Found::HasRun } else { Found::NotThisCall });
                 }
-                self.end_receipt(key, has_run.then(|| outcome.clone()), cx.now())
+                let is_kept = has_run || is_final_failure(&outcome);
+                self.end_receipt(key, is_kept.then(|| outcome.clone()), cx.now())
             }
         };
         askers.into_iter().for_each(|asker| cx.answer(asker, outcome.clone()));
@@ -441,8 +424,6 @@ impl Deduplicator {
             self.receipt_bytes += receipt.weight(&key);
             self.by_age.insert((now, key.clone()));
             self.receipts.insert(key, receipt);
-        } else {
-            self.overtaking.get_or_insert_default().note_failure(&key);
         }
         askers
     }
@@ -455,6 +436,21 @@ impl Unmade {
         let message = decant_wire::Message { name, body: letter };
         cx.ask_untyped(&to, message, (ONCE, &then)).map_err(try_again)
     }
+}
+
+/// Whether its response says that the call hasn't run, and that a repeat is of no use.
+fn is_final(why: &Failure) -> bool {
+    use Code::{Denied, Malformed, Panicked, TooLarge, Unknown};
+    matches!(why.code, Malformed | Denied | Unknown | TooLarge | Panicked)
+}
+
+fn is_final_failure(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Failed(why) if is_final(why))
+}
+
+/// Where the refusal of a call is kept if another call was running under its key. No key has a line break.
+fn as_second_call(key: &IdempotencyKey) -> String {
+    format!("{}\n{:x}", key.text, key.fingerprint)
 }
 
 fn try_again(why: impl ToString) -> Failure {
@@ -564,21 +560,6 @@ fn many_small_steps_of_the_clock_take_nothing_from_that_day_either() {
         });
         assert!(kept.unwrap() >= 24 * 60, "kept for {kept:?} minutes with {steps} of {minutes}");
     }
-}
-
-#[test]
-fn a_failure_overtakes_only_the_earlier_tries_of_its_key() {
-    let [early, other, keyless, later] =
-        ["a", "b", "c", "d"].map(|name| SessionId::of_client("ann", false, name));
-    let mut tries = Overtaking::default();
-    [early, other, keyless].into_iter().for_each(|it| tries.await_call(it));
-    tries.note_failure("key");
-    tries.await_call(later);
-    assert!(!tries.take(later, Some("key")));
-    assert!(!tries.take(other, Some("another")) && !tries.take(keyless, None));
-    assert!(tries.take(early, Some("key")));
-    tries.note_failure("key");
-    assert!(tries.last_failures.is_empty(), "failures are kept for nobody");
 }
 
 #[test]

@@ -67,11 +67,16 @@ fn a_call_is_answered_under_its_tokens_rights_and_bad_ones_say_why() -> Result<(
     };
     let (credit, key, gems) = ("player/a%20n/credit", "Idempotency-Key: 1\r\n", r#"{"gems": 5}"#);
 
-    // A call that changed nothing doesn't use up its key.
-    fails(call(shop, credit, key, gems)?, 404, "no such actor")?;
+    let early = "Idempotency-Key: 0\r\n";
+    fails(call(shop, credit, early, gems)?, 404, "no such actor")?;
     let long = format!("\u{feff}{{\"name\": \"{}\"}}\r\n", "é".repeat(200_000));
     let registered = call(ann, "player/a%20n/register", "Expect: 100-continue\r\n", &long)?;
     assert_eq!(registered, (200, Value::Null));
+    // A final failure is kept, as an answer is. So is one for which no actor was asked.
+    fails(call(shop, credit, early, gems)?, 404, "no such actor")?;
+    let mistaken = "Idempotency-Key: 2\r\n";
+    fails(call(shop, "player/a%20n/steal", mistaken, gems)?, 404, "no message named")?;
+    fails(call(shop, credit, mistaken, gems)?, 422, "another actor, message or body")?;
     assert_eq!(call(shop, credit, key, gems)?, (200, json!(5)));
     assert_eq!(call(shop, credit, key, r#"{"gems":5}"#)?, (200, json!(5)));
     assert_eq!(call(shop, credit, "", gems)?, (200, json!(10)));
@@ -165,21 +170,74 @@ fn status_of_a_late_try(has_its_head_arrived: bool) -> Result<u16> {
     let (status, _) = finish(stream, late)?;
     let balance = post(cluster, shop, "player/ann/show", "", "")?.1;
     assert_eq!(balance["gems"], if status == 200 { 5 } else { 0 });
-    assert_eq!(post(cluster, shop, credit, key, gems)?, (200, json!(5)));
+    assert_eq!(post(cluster, shop, credit, key, gems)?.0, 404);
     Ok(status)
 }
 
 #[test]
 fn a_try_does_not_run_once_a_later_one_was_told_that_its_call_has_failed() -> Result<()> {
-    assert_eq!(status_of_a_late_try(true)?, 503);
+    assert_eq!(status_of_a_late_try(true)?, 404);
     Ok(())
 }
 
-/// To a node it is a new try, and those may succeed.
 #[test]
-#[should_panic(expected = "it ran after its repeat's 404")]
-fn known_issue_a_try_that_a_proxy_has_held_does_not_run_after_a_failure() {
-    assert_ne!(status_of_a_late_try(false).unwrap(), 200, "it ran after its repeat's 404");
+fn a_try_that_a_proxy_has_held_does_not_run_after_a_failure() -> Result<()> {
+    assert_eq!(status_of_a_late_try(false)?, 404);
+    Ok(())
+}
+
+/// This is the recipe of `docs/patterns.md`.
+#[test]
+fn a_payment_that_has_failed_for_good_is_credited_once_under_its_next_key() -> Result<()> {
+    let stage = &Stage::start(league(4))?;
+    let shop = &stage.token("shop", &["player/*"], true);
+    let credit = |key: &str| {
+        let key = format!("Idempotency-Key: {key}\r\n");
+        eventually(|| {
+            let response = post(stage, shop, "player/ann/credit", &key, r#"{"gems": 100}"#)?;
+            ensure!(![429, 503].contains(&response.0), "it must be repeated: {response:?}");
+            Ok(response)
+        })
+    };
+    assert_eq!([credit("pay-7")?.0, credit("pay-7/2")?.0], [404, 404]);
+    assert_eq!(post(stage, shop, "player/ann/register", "", r#"{"name": "Ann"}"#)?.0, 200);
+    let repair = || {
+        let responses = ["pay-7", "pay-7/2", "pay-7/3", "pay-7/4"].into_iter().map(credit);
+        responses.map(Result::unwrap).find(|it| ![404, 500].contains(&it.0))
+    };
+    // Two operators repair it at once, while the provider still repeats the first key.
+    let repaired = thread::scope(|scope| {
+        let operators = [scope.spawn(repair), scope.spawn(repair)];
+        assert_eq!(credit("pay-7").unwrap().0, 404);
+        operators.map(|it| it.join().unwrap())
+    });
+    assert_eq!(repaired, [Some((200, json!(100))), Some((200, json!(100)))]);
+    let keeper = stage.locate(&[deduplicator_of("shop", true, b"pay-7")])?;
+    stage.kill(&keeper[0].node)?;
+    stage.wait_settled()?;
+    assert_eq!(repair(), Some((200, json!(100))));
+    assert_eq!(stage.backend(&Player::at("ann"))?.ask(Show {})?.gems, 100);
+    Ok(())
+}
+
+#[test]
+fn a_call_that_found_its_key_taken_never_runs_though_the_key_becomes_free() -> Result<()> {
+    let plan = crate::plan(3)
+        .with(&["limits.stuck_turn_ms=2000", "protocol.parked_letter_timeout_ms=1000"]);
+    let cluster = &Stage::start(plan)?;
+    let (shop, key) = (&cluster.token("shop", &["*"], true), "Idempotency-Key: 1\r\n");
+    let add = |counter| post(cluster, shop, &format!("counter/{counter}/add"), key, "null");
+    thread::scope(|scope| {
+        let hang = || post(cluster, shop, "counter/1/hang", key, "null");
+        scope.spawn(hang);
+        let show = format!("actor show {}", deduplicator_of("shop", true, b"1"));
+        eventually(|| has(&decant(cluster, &show).exits_with(0)?, "Running"))?;
+        assert_eq!(add(2)?.0, 422);
+        assert_eq!(eventually(hang)?.0, 503);
+        anyhow::Ok(())
+    })?;
+    assert_eq!([add(2)?.0, add(3)?.0], [422, 200]);
+    Ok(())
 }
 
 #[test]
