@@ -98,7 +98,7 @@ namespace Decant
         {
             var before = start;
             start = DateTime.UtcNow - clock.Elapsed;
-            if (start - before > ShortestSleep) session.HandleSleep((start - before).TotalMilliseconds);
+            if (start - before > ShortestSleep) session.HandleSleep();
         }
 
         void Read(double now, Link link)

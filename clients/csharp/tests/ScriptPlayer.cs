@@ -95,7 +95,7 @@ namespace Decant.Tests
                 case "opened": session.HandleOpened(now, link); break;
                 case "broken": session.HandleBroken(now, link); break;
                 case "wait": WaitUntil(now + Number(input, "ms")); break;
-                case "sleep": session.HandleSleep(Number(input, "ms")); break;
+                case "sleep": session.HandleSleep(); break;
                 case "stall": session.HandleTimeout(now += Number(input, "ms")); break;
                 default: session.HandleFrame(now, link, Cases.Build<DoorFrame>(input)); break;
             }

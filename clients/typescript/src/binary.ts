@@ -31,7 +31,10 @@ function fieldsOf(frame: ClientFrame): Field[] {
     }
     case "join": {
       const fields = [frame.channel, frame.actor, Number(frame.subscribe)];
-      return frame.repeat === undefined ? [0x02, ...fields] : [0x0c, ...fields, frame.repeat];
+      const { repeat, stamp } = frame;
+      if (stamp === undefined)
+        return repeat === undefined ? [0x02, ...fields] : [0x0c, ...fields, repeat];
+      return repeat === undefined ? [0x16, ...fields, stamp] : [0x17, ...fields, repeat, stamp];
     }
     case "resume":
       return [0x03, frame.channel, frame.actor, frame.binding, frame.ack, frame.received];

@@ -84,7 +84,7 @@ export class Driver {
     this.#flushing = false;
     const now = performance.now();
     const leadMs = Date.now() - now;
-    if (leadMs - this.#leadMs > SHORTEST_SLEEP_MS) this.session.handleSleep(leadMs - this.#leadMs);
+    if (leadMs - this.#leadMs > SHORTEST_SLEEP_MS) this.session.handleSleep();
     this.#leadMs = leadMs;
     this.#write(now);
     const { deadline } = this.session;

@@ -52,7 +52,14 @@ export type ClientFrame =
       window?: number;
       clock?: boolean;
     }
-  | { type: "join"; channel: number; actor: string; subscribe: boolean; repeat?: number }
+  | {
+      type: "join";
+      channel: number;
+      actor: string;
+      subscribe: boolean;
+      repeat?: number;
+      stamp?: number;
+    }
   | {
       type: "resume";
       channel: number;

@@ -131,7 +131,7 @@ class Player {
       case "wait":
         return this.waitUntil(this.now + input.ms);
       case "sleep":
-        return session.handleSleep(input.ms);
+        return session.handleSleep();
       case "stall":
         return session.handleTimeout((this.now += input.ms));
       default:

@@ -75,7 +75,7 @@ impl Player {
                 }
                 self.now = later;
             }
-            "sleep" => self.session.handle_sleep(later - self.now),
+            "sleep" => self.session.handle_sleep(),
             "stall" => {
                 self.now = later;
                 self.session.handle_timeout(later);
@@ -237,21 +237,4 @@ fn a_client_that_asks_leaves_in_time_a_node_that_dies_just_after_a_stall() {
 fn a_client_that_listens_leaves_in_time_a_node_that_dies_just_after_a_stall() {
     let wait = wait_after_a_stall("");
     assert!(wait < Duration::from_secs(6), "the listener waits over 6 s: {wait:?}");
-}
-
-/// The date gains 125 s, and loses them again in a sleep of that length just after the join. The session is told
-/// the very same as in the case `a sleep before a join is no part of its age`.
-#[test]
-#[should_panic(expected = "the join seems young")]
-fn known_issue_a_date_that_was_put_ahead_just_before_a_join_hides_no_sleep() {
-    let mut player = Player::new();
-    let script = include_str!("../../../clients/conformance/resuming.script");
-    player.play(script.split("\ncase ").next().unwrap(), "start");
-    player.play("> clock link=1 millis=1800000000000\n> sleep ms=125000", "the date");
-    player.play("> join actor=room/8 subscribe=true\n< join link=1 channel=2", "the join");
-    player.play("> broken link=1\n< disconnected\n< dial\n> opened link=2\n< hello", "the sleep");
-    player.play("> clock link=2 millis=1800000125000", "its length");
-    player.play("> welcome link=2 node=n2 doors=[] window=4112", "the welcome");
-    let join = player.outputs.iter().find(|it| it["type"] == "join").unwrap();
-    assert!(join["repeat"].as_u64().unwrap() >= 125_000, "the join seems young: {join}");
 }

@@ -74,7 +74,7 @@ impl Player {
         let open = match self.binding {
             None => {
                 let repeat = (self.epoch > 1).then_some(0);
-                ClientFrame::Join { channel, actor, subscribe: subscribed, repeat }
+                ClientFrame::Join { channel, actor, subscribe: subscribed, repeat, stamp: None }
             }
             Some(binding) => ClientFrame::Resume { channel, actor, binding, ack, received },
         };

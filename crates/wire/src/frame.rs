@@ -48,10 +48,19 @@ pub enum ClientFrame {
     Hello { token: String, session: Option<String>, epoch: u32, window: u32, clock: bool },
     /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means
     /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
-    /// frame on a new connection if it hasn't. It then sets `repeat` to the milliseconds since it sent
-    /// the first, less the `waited` of each `Joining`. So a door which can't pass the frame on doesn't say
-    /// that the first was refused, and none passes it on when the actor may have forgotten the first.
-    Join { channel: Channel, actor: Address, subscribe: bool, repeat: Option<u64> },
+    /// frame on a new connection if it hasn't. It then sets `repeat`, so that a door which can't pass the
+    /// frame on doesn't say that the first was refused.
+    ///
+    /// No door passes a join on when the actor may have forgotten an earlier copy. It knows the join's age by
+    /// `stamp`: the last `Clock` before the first copy, plus the `waited` of each `Joining`. A stamp of 0 only gets
+    /// `Again`. A client without stamps gives that age in milliseconds as its `repeat`.
+    Join {
+        channel: Channel,
+        actor: Address,
+        subscribe: bool,
+        repeat: Option<u64>,
+        stamp: Option<u64>,
+    },
     /// Continues a joined channel on a new connection. The messages after `ack` follow, resent. The
     /// first `Resume` or `Join` of a connection supersedes the session's older ones.
     Resume { channel: Channel, actor: Address, binding: Binding, ack: u64, received: u64 },
@@ -151,7 +160,7 @@ pub enum DoorFrame {
     Credit { channel: Channel, upto: u64 },
     /// The node is too far behind to take a new login, and may be tried again after this time. `Error` follows.
     Busy { millis: u32 },
-    /// The cluster's time since 1970, by which a client can tell how long it has been asleep.
+    /// The cluster's time, with which a client stamps its joins.
     Clock { millis: u64 },
     /// The channel's view if it is `whole`, and otherwise a patch to the last one. It is no delivery.
     View { channel: Channel, version: u64, whole: bool, confirm: bool, body: Bytes },

@@ -31,7 +31,7 @@ fn watch_in_binary(cluster: &Cluster, actor: Address) -> Result<RawClient> {
     let (channel, token) = (Channel(1), cluster.token("p0", &["*"], false));
     let frames = [
         ClientFrame::Hello { token, session: None, epoch: 0, window: 0, clock: false },
-        ClientFrame::Join { channel, actor, subscribe: false, repeat: None },
+        ClientFrame::Join { channel, actor, subscribe: false, repeat: None, stamp: None },
         ClientFrame::Watch { channel, version: 0 },
     ];
     frames.iter().for_each(|frame| binary::encode_client(frame, &mut message));

@@ -104,7 +104,13 @@ impl RawClient {
     /// Opens the channel to an actor, without its broadcasts.
     pub fn join(&mut self, actor: &str) -> Result<Binding, Failure> {
         let actor = actor.parse().unwrap();
-        self.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None });
+        self.send(&ClientFrame::Join {
+            channel: CHANNEL,
+            actor,
+            subscribe: false,
+            repeat: None,
+            stamp: None,
+        });
         self.wait_for(|frame| match frame {
             DoorFrame::Joined { binding, .. } => Some(binding),
             _ => None,
@@ -114,7 +120,13 @@ impl RawClient {
     /// Sends a join again that an earlier connection has had no answer to.
     pub fn repeat_join(&mut self, actor: &str) {
         let (channel, actor) = (CHANNEL, actor.parse().unwrap());
-        self.send(&ClientFrame::Join { channel, actor, subscribe: false, repeat: Some(0) });
+        self.send(&ClientFrame::Join {
+            channel,
+            actor,
+            subscribe: false,
+            repeat: Some(0),
+            stamp: None,
+        });
     }
 
     /// Opens the channel with its broadcasts. No other frame may come before the answer.
@@ -124,6 +136,7 @@ impl RawClient {
             actor: actor.clone(),
             subscribe: true,
             repeat: None,
+            stamp: None,
         });
         self.wait_for(|frame| match frame {
             DoorFrame::Joined { binding, .. } => Some(binding),

@@ -16,9 +16,7 @@ namespace Decant.Protocol
         public readonly long Channel;
         readonly string actor;
         readonly bool subscribe;
-        /// <summary>Whether its join has been sent, so that the actor may have admitted it.</summary>
-        bool isOpened;
-        /// <summary>Whether a connection before the present one has carried its join.</summary>
+        /// <summary>Whether a connection before the present one has carried its join with a stamp.</summary>
         bool isRepeat;
         /// <summary>By their numbers, which run from the one after Ack to LastSeq.</summary>
         readonly Dictionary<long, ClientFrame.Message> unacknowledged = new Dictionary<long, ClientFrame.Message>();
@@ -36,8 +34,6 @@ namespace Decant.Protocol
         /// <summary>The later asks that had their answers by then.</summary>
         long[] takenBack = { };
         long reported, unreportedBytes;
-        /// <summary>When its join was first sent.</summary>
-        public double? JoinSentAt { get; private set; }
 
         public ChannelState(long channel, string actor, bool subscribe)
         {
@@ -48,8 +44,11 @@ namespace Decant.Protocol
 
         /// <summary>Null until the actor has admitted the channel.</summary>
         public long? Binding { get; set; }
-        /// <summary>For how long doors say that its join has waited.</summary>
-        public long JoinWaitedMs { get; set; }
+        /// <summary>
+        /// The cluster's time before which no door can have passed its join on, plus the waits that doors have reported.
+        /// It is 0 while none can have.
+        /// </summary>
+        public long Stamp { get; set; }
         /// <summary>If it is watched, the version of its view that the application has, or 0.</summary>
         public long? View { get; set; }
         public long Ack { get; private set; }
@@ -80,8 +79,7 @@ namespace Decant.Protocol
             sent.Clear();
             InWindow = toFree = wanted = credited = 0;
             if (leaving == Leaving.Sent) leaving = Leaving.Wanted;
-            isRepeat = isOpened;
-            isOpened = true;
+            isRepeat = Stamp > 0;
             if (Binding == null) return Join();
             return new ClientFrame.Resume
             {
@@ -89,13 +87,14 @@ namespace Decant.Protocol
             };
         }
 
-        public ClientFrame Join() => new ClientFrame.Join { Channel = Channel, Actor = actor, Subscribe = subscribe };
+        public ClientFrame Join() => new ClientFrame.Join { Channel = Channel, Actor = actor, Subscribe = subscribe, Stamp = 0 };
 
-        /// <summary>Notes that its join goes out now, and returns that frame's Repeat.</summary>
-        public long? DateJoin(double now)
+        /// <summary>Notes that its join goes out behind this clock, or 0, and writes its age into the frame.</summary>
+        public void StampJoin(ClientFrame.Join join, long clock)
         {
-            if (!isRepeat || JoinSentAt == null) JoinSentAt = now;
-            return isRepeat ? Math.Max(0, (long)(now - JoinSentAt.Value) - JoinWaitedMs) : (long?)null;
+            if (isRepeat) join.Repeat = 0;
+            else Stamp = Math.Max(Stamp, clock);
+            join.Stamp = Stamp;
         }
 
         /// <summary>Numbers a message and keeps it, unless the channel is being left.</summary>

@@ -16,6 +16,7 @@ namespace Decant.Protocol
         {
             frame = Assemble(now, link, frame);
             if (frame == null) HangUp(now, link);
+            else if (frame is DoorFrame.Clock told) clock = new LastClock { Link = link, Millis = told.Millis, CameAt = now };
             else if (current?.Link == link) HandleOnConnection(now, frame);
             else if (spare?.Link == link) HandleAtSpare(now, frame);
             else if (dialer.Link == link && catchingUp?.Link == link) HandleCatchingUp(now, frame);
@@ -45,7 +46,6 @@ namespace Decant.Protocol
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);
             else if (frame is DoorFrame.Pong) heartbeat.AwaitsPong = false;
-            else if (frame is DoorFrame.Clock clock) CompareClocks(clock.Millis - now, Never);
             else if (frame is DoorFrame.Behind behind) heartbeat.BehindUntil = now + behind.Seconds * 1000;
             else if (frame is DoorFrame.Error error && IsFinal(error.Code) && !(current.HadExpiredToken && AwaitsFetch(now, error.Code)))
                 Fail(error.Code, error.Reason);
@@ -77,13 +77,6 @@ namespace Decant.Protocol
             Dial(now);
         }
 
-        void JoinAgain(double now, ChannelState state)
-        {
-            // The `clock` before this is newer than the join, so it has shown any earlier sleep.
-            noticedSleep = Math.Min(noticedSleep, now + slept - state.JoinSentAt ?? Never);
-            WriteOpening(state, state.Join());
-        }
-
         /// <summary>Messages after the one numbered <paramref name="most"/> are not taken for acknowledged.</summary>
         void HandleOnChannel(double now, long link, DoorFrame.OfChannel frame, long most)
         {
@@ -93,10 +86,10 @@ namespace Decant.Protocol
             else if (frame is DoorFrame.Skip skip) channels.Change(state, () => state.Skip(skip.Seq));
             else if (frame is DoorFrame.Credit credit) channels.Change(state, () => state.Credit(credit.Upto));
             else if (frame is DoorFrame.Resumed) channels.Change(state, state.EndOverlap);
-            else if (frame is DoorFrame.Again && state.Binding == null) JoinAgain(now, state);
+            else if (frame is DoorFrame.Again && state.Binding == null) WriteOpening(state, state.Join());
             else if (frame is DoorFrame.View view) HandleView(state, view);
             else if (frame is DoorFrame.Stale stale) HandleStale(state, stale);
-            else if (frame is DoorFrame.Joining joining) state.JoinWaitedMs += joining.Waited;
+            else if (frame is DoorFrame.Joining joining) state.Stamp += joining.Waited;
             else if (frame is DoorFrame.Joined joined && state.Binding == null)
             {
                 channels.Change(state, () => state.Binding = joined.Binding);

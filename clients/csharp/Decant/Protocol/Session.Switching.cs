@@ -38,8 +38,6 @@ namespace Decant.Protocol
         /// </summary>
         public bool Renews;
 
-        /// <summary>A right date and the cluster's clock differ by no more than this over a sleep.</summary>
-        const double DateLeewayMs = 10000;
 
         Spare spare;
         CatchingUp catchingUp;
@@ -55,32 +53,12 @@ namespace Decant.Protocol
         /// <summary>Whether there is no connection, or no more hope for it.</summary>
         bool IsLost(double now) => current == null || now >= (heartbeat.SilentSince ?? now) + LongestSilenceMs;
 
-        /// <summary>
-        /// What the cluster's clock has gained on this one was slept, whatever the date says. It only seems to have lost
-        /// the time for which it may have lain unread. A date that has gained far more was put ahead, so what it showed
-        /// before a join explains nothing.
-        /// </summary>
-        void CompareClocks(double lead, double unread)
-        {
-            var known = leadMs ?? lead;
-            var gain = Math.Max(0, lead - known);
-            var wasPutAhead = noticedSleep > gain + unread + DateLeewayMs;
-            var noticed = Math.Min(gain, wasPutAhead ? noticedSinceJoin : noticedSleep);
-            slept += gain - noticed;
-            noticedSleep = Math.Min(noticedSleep - noticed, unread);
-            noticedSinceJoin = Math.Min(noticedSinceJoin, noticedSleep);
-            leadMs = Math.Min(known + gain, lead + unread);
-        }
-
         void HandleGreeting(double now, long link, DoorFrame frame)
         {
             var error = frame as DoorFrame.Error;
             if (frame is DoorFrame.Busy busy) dialer.AvoidDoor(now, busy.Millis);
             if (error != null && error.Code == Code.Unavailable) tokens.NoteUnavailable();
-            if (frame is DoorFrame.Welcome && offeredLeadMs != null) CompareClocks(offeredLeadMs.Value, now + slept - helloAt);
-            offeredLeadMs = null;
             if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
-            else if (frame is DoorFrame.Clock clock) offeredLeadMs = clock.Millis - now;
             else if (error != null && IsFinal(error.Code)) HandleRefusal(now, link, error.Code, error.Reason);
             else HangUp(now, link);
         }

@@ -25,6 +25,14 @@ namespace Decant.Protocol
         const int ReceiveWindow = 4 << 20;
         /// <summary>A connection that lasts less than this counts as a failed dial, so that retries back off.</summary>
         const double StableMs = 1000;
+        /// <summary>A join gets no stamp from an older clock, which would use up the time in which it may be repeated.</summary>
+        const double ClockLastsMs = 30000;
+
+        sealed class LastClock
+        {
+            public long Link, Millis;
+            public double CameAt;
+        }
 
         sealed class Connection
         {
@@ -56,15 +64,8 @@ namespace Decant.Protocol
         /// </summary>
         int silences;
         double ackAt = Never;
-        /// <summary>The time that the clock has left out. It counts only for the age of a join.</summary>
-        double slept;
-        /// <summary>The part of it that the date has shown and no clock yet, and the part of that since the last new join.</summary>
-        double noticedSleep, noticedSinceJoin;
-        double helloAt;
-        /// <summary>How far the cluster's clock is known to be ahead of ours.</summary>
-        double? leadMs;
-        /// <summary>The same at the door that is being dialled. One that refuses may not know the time.</summary>
-        double? offeredLeadMs;
+        /// <summary>It stamps only the joins on its own link, whose door still had them then.</summary>
+        LastClock clock;
 
         /// <summary>No other session of the token's subject may have this name.</summary>
         public Session(double now, string name, Config config, Random random)
@@ -135,7 +136,6 @@ namespace Decant.Protocol
         {
             if (dialer.Link != link) return;
             dialer.ExpectAnswer(now);
-            helloAt = now + slept;
             var token = tokens.ForHello(MustHandOver && !IsLost(now));
             // A door that refuses new logins must not take a second try for a resume.
             var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = wasConnected ? link : 1, Window = ReceiveWindow, Clock = true };
@@ -196,8 +196,9 @@ namespace Decant.Protocol
             if (!channels.HasUnreported) ackAt = Never;
             foreach (var next in frames)
             {
-                if (next.Frame is ClientFrame.Join join) join.Repeat = channels.Find(join.Channel)?.DateJoin(now + slept);
-                if (next.Frame is ClientFrame.Join first && first.Repeat == null) noticedSinceJoin = 0;
+                if (!(next.Frame is ClientFrame.Join join)) continue;
+                var isFresh = clock?.Link == next.Link && now <= clock.CameAt + ClockLastsMs;
+                channels.Find(join.Channel)?.StampJoin(join, isFresh ? clock.Millis : 0);
             }
             output.AddRange(frames);
             frames.Clear();
@@ -212,13 +213,8 @@ namespace Decant.Protocol
             return false;
         }
 
-        /// <summary>So many milliseconds have passed that the clock leaves out, as when the device has slept.</summary>
-        public void HandleSleep(double milliseconds)
-        {
-            slept += milliseconds;
-            noticedSleep += milliseconds;
-            noticedSinceJoin += milliseconds;
-        }
+        /// <summary>Time seems to have passed that the monotonic clock leaves out, as when the device has slept.</summary>
+        public void HandleSleep() => clock = null;
 
         /// <summary>Without a connection nothing is kept, since the next starts every channel afresh.</summary>
         void Write(ClientFrame frame)

@@ -28,12 +28,14 @@ namespace Decant.Wire
             public long Channel;
             public string Actor;
             public bool Subscribe;
-            public long? Repeat;
+            public long? Repeat, Stamp;
 
             public override void WriteTo(FrameWriter output)
             {
-                output.Byte(Repeat != null ? 0x0c : 0x02).Number(Channel).Text(Actor).Byte(Subscribe ? 1 : 0);
+                var tag = Stamp == null ? (Repeat == null ? 0x02 : 0x0c) : (Repeat == null ? 0x16 : 0x17);
+                output.Byte(tag).Number(Channel).Text(Actor).Byte(Subscribe ? 1 : 0);
                 if (Repeat != null) output.Number(Repeat.Value);
+                if (Stamp != null) output.Number(Stamp.Value);
             }
         }
 

@@ -45,8 +45,8 @@ const HANDOVER_MS = 60_000;
 
 /** The most times that `patienceMs` doubles. */
 const MAX_SILENCES = 5;
-/** A right date and the cluster's clock differ by no more than this over a sleep. */
-const DATE_LEEWAY_MS = 10_000;
+/** A join gets no stamp from an older `clock`, which would use up the time in which it may be repeated. */
+const CLOCK_LASTS_MS = 30_000;
 
 /** The connection in use. */
 interface Current {
@@ -93,16 +93,8 @@ export class Session {
    */
   #silences = 0;
   #ackAt = Infinity;
-  /** The time that `now` has left out. It counts only for the age of a join. */
-  #sleptMs = 0;
-  /** The part of it that the date has shown and no clock yet, and the part of that since the last new join. */
-  #noticedSleepMs = 0;
-  #noticedSinceJoinMs = 0;
-  /** How far the cluster's clock is known to be ahead of `now`. */
-  #leadMs: number | undefined;
-  #helloAt = 0;
-  /** The same at the door that is being dialled. One that refuses may not know the time. */
-  #offeredLeadMs: number | undefined;
+  /** The last `clock`. It stamps only the joins on its own link, whose door still had them then. */
+  #clock: { link: number; millis: number; cameAt: number } | undefined;
   /** Frames that don't count against the window. */
   #frames: [link: number, frame: ClientFrame][] = [];
 
@@ -181,11 +173,9 @@ export class Session {
     this.#write(this.#channels.joined.map((channel) => ({ type: "leave", channel })));
   }
 
-  /** So much time has passed that `now` leaves out, as when the device has slept. */
-  handleSleep(sleptMs: number): void {
-    this.#sleptMs += sleptMs;
-    this.#noticedSleepMs += sleptMs;
-    this.#noticedSinceJoinMs += sleptMs;
+  /** Time seems to have passed that `now` leaves out, as when the device has slept. */
+  handleSleep(): void {
+    this.#clock = undefined;
   }
 
   /** Replaces the token for all later messages, on the open connection and on later ones. */
@@ -212,7 +202,6 @@ export class Session {
   handleOpened(now: number, link: number): void {
     if (this.#dialer.link !== link) return;
     this.#dialer.expectAnswer(now);
-    this.#helloAt = now + this.#sleptMs;
     const session = this.options.name;
     const token = this.#tokens.forHello(this.#mustHandOver && !this.#isLost(now));
     // A door that refuses new logins must not take a second try for a resume.
@@ -259,6 +248,10 @@ export class Session {
   handleFrame(now: number, link: number, arrived: DoorFrame): void {
     const frame = this.#assemble(now, link, arrived);
     if (!frame) return this.#hangUp(now, link);
+    if (frame.type === "clock") {
+      this.#clock = { link, millis: frame.millis, cameAt: now };
+      return;
+    }
     if (this.#spare?.link === link) return this.#handleAtSpare(now, this.#spare, frame);
     if (this.#dialer.link === link) return this.#handleGreeting(now, link, frame);
     if (this.#overlap?.link === link) return this.#handleOverlapping(now, link, frame);
@@ -308,7 +301,7 @@ export class Session {
         return;
       case "again":
       case "joining":
-        return this.#handleUnansweredJoin(now, frame);
+        return this.#handleUnansweredJoin(frame);
       case "view":
       case "stale":
         return this.#handleView(frame);
@@ -321,8 +314,6 @@ export class Session {
         return isFinal(frame) && !(current.hadExpiredToken && this.#awaitsFetch(now, frame))
           ? this.fail(frame)
           : this.#hangUp(now, link);
-      case "clock":
-        return this.#compareClocks(frame.millis - now, Infinity);
       case "welcome":
       case "busy":
         return this.#hangUp(now, link);
@@ -354,11 +345,12 @@ export class Session {
   /** The frames to write now. */
   takeFrames(now: number): [link: number, frame: ClientFrame][] {
     const frames = this.#frames.splice(0);
-    for (const [, frame] of frames) {
+    for (const [link, frame] of frames) {
       if (frame.type !== "join") continue;
-      const repeat = this.#channels.get(frame.channel)?.dateJoin(now + this.#sleptMs);
-      if (repeat !== undefined) frame.repeat = repeat;
-      else this.#noticedSinceJoinMs = 0;
+      const clock = this.#clock;
+      const millis =
+        clock?.link === link && now <= clock.cameAt + CLOCK_LASTS_MS ? clock.millis : 0;
+      Object.assign(frame, { stamp: 0 }, this.#channels.get(frame.channel)?.stampJoin(millis));
     }
     if (this.#current) {
       for (let next; (next = this.#channels.nextFrame());) {
@@ -384,34 +376,11 @@ export class Session {
         frame,
       );
     }
-    if (frame.type === "clock") {
-      this.#offeredLeadMs = frame.millis - now;
-      return;
-    }
     if (frame.type === "busy") this.#dialer.avoidDoor(now, frame.millis);
     if (frame.type === "error" && isFinal(frame)) return this.#handleRefusal(now, link, frame);
     if (frame.type === "error" && frame.code === "unavailable") this.#tokens.noteUnavailable();
     if (frame.type !== "welcome") return this.#hangUp(now, link);
-    if (this.#offeredLeadMs !== undefined)
-      this.#compareClocks(this.#offeredLeadMs, now + this.#sleptMs - this.#helloAt);
-    this.#offeredLeadMs = undefined;
     this.#handleWelcome(now, link, frame);
-  }
-
-  /**
-   * What the cluster's clock has gained on this one was slept, whatever the date says. It only seems to have lost
-   * the time for which it may have lain unread. A date that has gained far more was put ahead, so what it showed
-   * before a join explains nothing.
-   */
-  #compareClocks(leadMs: number, unreadMs: number): void {
-    const known = this.#leadMs ?? leadMs;
-    const gain = Math.max(0, leadMs - known);
-    const wasPutAhead = this.#noticedSleepMs > gain + unreadMs + DATE_LEEWAY_MS;
-    const noticed = Math.min(gain, wasPutAhead ? this.#noticedSinceJoinMs : this.#noticedSleepMs);
-    this.#sleptMs += gain - noticed;
-    this.#noticedSleepMs = Math.min(this.#noticedSleepMs - noticed, unreadMs);
-    this.#noticedSinceJoinMs = Math.min(this.#noticedSinceJoinMs, this.#noticedSleepMs);
-    this.#leadMs = Math.min(known + gain, leadMs + unreadMs);
   }
 
   #handleCatchingUp(
@@ -573,19 +542,13 @@ export class Session {
     return [[this.#overlap.link, { ...frame, received: 0 }]];
   }
 
-  #handleUnansweredJoin(
-    now: number,
-    frame: Extract<DoorFrame, { type: "again" | "joining" }>,
-  ): void {
+  #handleUnansweredJoin(frame: Extract<DoorFrame, { type: "again" | "joining" }>): void {
     const state = this.#channels.get(frame.channel);
     if (!state || state.binding !== undefined) return;
     if (frame.type === "joining") {
-      state.joinWaitedMs += frame.waited;
+      state.stamp += frame.waited;
       return;
     }
-    // The `clock` before this is newer than the join, so it has shown any earlier sleep.
-    const sinceMs = now + this.#sleptMs - (state.joinSentAt ?? -Infinity);
-    this.#noticedSleepMs = Math.min(this.#noticedSleepMs, sinceMs);
     this.#write([state.join(), ...state.watch()]);
   }
 

@@ -72,7 +72,7 @@ impl State {
         let (then, last_date) = std::mem::replace(&mut self.clocks, (now, date));
         let slept = date.duration_since(last_date).unwrap_or_default().saturating_sub(now - then);
         if slept > SHORTEST_SLEEP {
-            self.session.handle_sleep(slept);
+            self.session.handle_sleep();
         }
     }
 

@@ -1,9 +1,6 @@
 //! One channel's counters and unacknowledged messages.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Instant,
-};
+use std::collections::{BTreeSet, VecDeque};
 
 use decant_wire::{Address, Binding, Channel, ClientFrame, Delivery, Message, TraceContext};
 
@@ -46,12 +43,10 @@ pub(super) struct ChannelState {
     pub(super) channel: Channel,
     actor: Address,
     subscribe: bool,
-    /// Whether its join has been sent, so that the actor may have admitted it.
-    is_opened: bool,
-    /// When its join was first sent, and for how many milliseconds since then doors say that it has waited.
-    join_sent_at: Option<Instant>,
-    join_waited: u64,
-    /// Whether a connection before the present one has carried its join.
+    /// The cluster's time, in milliseconds, before which no door can have passed its join on, plus the waits that
+    /// doors have reported. It is 0 while none can have.
+    stamp: u64,
+    /// Whether a connection before the present one has carried its join with a stamp.
     is_repeat: bool,
     binding: Option<Binding>,
     leave: Leave,
@@ -84,9 +79,7 @@ impl ChannelState {
             channel,
             actor,
             subscribe,
-            is_opened: false,
-            join_sent_at: None,
-            join_waited: 0,
+            stamp: 0,
             is_repeat: false,
             binding: None,
             leave: Leave::No,
@@ -155,7 +148,7 @@ impl ChannelState {
             self.leave = Leave::Wanted;
         }
         let (channel, actor) = (self.channel, self.actor.clone());
-        self.is_repeat = std::mem::replace(&mut self.is_opened, true);
+        self.is_repeat = self.stamp > 0;
         match self.binding {
             None => self.join(),
             Some(binding) => {
@@ -165,26 +158,26 @@ impl ChannelState {
         }
     }
 
-    /// The join for a door that has dropped it, unless it is answered, and when it was sent.
-    pub(super) fn join_again(&self) -> Option<(ClientFrame, Option<Instant>)> {
-        self.binding.is_none().then(|| (self.join(), self.join_sent_at))
+    /// The join for a door that has dropped it, unless it is answered.
+    pub(super) fn join_again(&self) -> Option<ClientFrame> {
+        self.binding.is_none().then(|| self.join())
     }
 
     fn join(&self) -> ClientFrame {
         let (channel, actor) = (self.channel, self.actor.clone());
-        ClientFrame::Join { channel, actor, subscribe: self.subscribe, repeat: None }
+        ClientFrame::Join { channel, actor, subscribe: self.subscribe, repeat: None, stamp: None }
     }
 
-    /// Notes that its join goes out now, and returns that frame's `repeat`.
-    pub(super) fn date_join(&mut self, now: Instant) -> Option<u64> {
-        let sent_at = self.join_sent_at.filter(|_| self.is_repeat).unwrap_or(now);
-        self.join_sent_at = Some(sent_at);
-        self.is_repeat
-            .then(|| ((now - sent_at).as_millis() as u64).saturating_sub(self.join_waited))
+    /// Notes that its join goes out behind this `clock`, or 0. Returns whether it is a repeat, and its stamp.
+    pub(super) fn stamp_join(&mut self, clock: u64) -> (bool, u64) {
+        if !self.is_repeat {
+            self.stamp = self.stamp.max(clock);
+        }
+        (self.is_repeat, self.stamp)
     }
 
     pub(super) fn note_wait_of_join(&mut self, waited: u64) {
-        self.join_waited = self.join_waited.saturating_add(waited);
+        self.stamp = self.stamp.saturating_add(waited);
     }
 
     /// Returns whether this is news.

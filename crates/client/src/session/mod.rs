@@ -48,6 +48,9 @@ const ACK_DELAY: Duration = Duration::from_secs(20);
 /// A connection that lasts less than this counts as a failed dial, so that retries back off.
 const STABLE: Duration = Duration::from_secs(1);
 
+/// A join gets no stamp from an older `clock`, which would use up the time in which the join may be repeated.
+const CLOCK_LASTS: Duration = Duration::from_secs(30);
+
 /// The connection in use.
 struct Current {
     link: Link,
@@ -86,16 +89,8 @@ pub struct Session {
     /// a large message for longer than `patience` without the node's knowing, so each doubles it.
     silences: u8,
     ack_at: Option<Instant>,
-    /// The time that `now` has left out. It counts only for the age of a join.
-    slept: Duration,
-    /// The part of it that the date has shown and no clock yet, and the part of that since the last new join.
-    noticed_sleep: Duration,
-    noticed_since_join: Duration,
-    hello_at: Instant,
-    /// What the cluster's clock is known to have reached, and by when.
-    clocks: Option<(Duration, Instant)>,
-    /// The same from the door that is being dialled. One that refuses may not know the time.
-    offered_clock: Option<(Duration, Instant)>,
+    /// The last `clock`, and when it came. It stamps only the joins on its own link, whose door still had them then.
+    clock: Option<(Link, u64, Instant)>,
     /// Frames that don't count against the window.
     frames: VecDeque<(Link, ClientFrame)>,
     events: VecDeque<Event>,
@@ -127,12 +122,7 @@ impl Session {
             reading: true,
             silences: 0,
             ack_at: None,
-            slept: Duration::ZERO,
-            noticed_sleep: Duration::ZERO,
-            noticed_since_join: Duration::ZERO,
-            hello_at: now,
-            clocks: None,
-            offered_clock: None,
+            clock: None,
             frames: VecDeque::new(),
             events: VecDeque::new(),
         };
@@ -217,7 +207,6 @@ impl Session {
     pub fn handle_opened(&mut self, now: Instant, link: Link) {
         if self.dialer.is_dialling(link) {
             self.dialer.expect_answer(now);
-            self.hello_at = now + self.slept;
             let shows_pass = self.must_hand_over() && !self.is_lost(now);
             let token = self.tokens.for_hello(shows_pass);
             // A door that refuses new logins must not take a second try for a resume.
@@ -250,11 +239,9 @@ impl Session {
         }
     }
 
-    /// So much time has passed that `now` leaves out, as when the device has slept.
-    pub fn handle_sleep(&mut self, slept: Duration) {
-        self.slept += slept;
-        self.noticed_sleep += slept;
-        self.noticed_since_join += slept;
+    /// Time seems to have passed that `now` leaves out, as when the device has slept.
+    pub fn handle_sleep(&mut self) {
+        self.clock = None;
     }
 
     /// When to call [`Self::handle_timeout`]. Calling it early does no harm.
@@ -304,11 +291,12 @@ impl Session {
         if frame.as_ref().is_some_and(|(to, _)| Some(*to) == self.link()) {
             self.sign_of_life = SignOfLife::given(now);
         }
-        if let Some((_, ClientFrame::Join { channel, repeat, .. })) = &mut frame {
-            *repeat = self.channels.update(*channel, |it| it.date_join(now + self.slept)).flatten();
-            if repeat.is_none() {
-                self.noticed_since_join = Duration::ZERO;
-            }
+        if let Some((link, ClientFrame::Join { channel, repeat, stamp, .. })) = &mut frame {
+            let clock = self.clock.filter(|(of, _, came)| of == link && now <= *came + CLOCK_LASTS);
+            let millis = clock.map_or(0, |(_, millis, _)| millis);
+            let dated = self.channels.update(*channel, |it| it.stamp_join(millis));
+            let (is_repeat, millis) = dated.unwrap_or_default();
+            (*repeat, *stamp) = (is_repeat.then_some(0), Some(millis));
         }
         self.heartbeat.expect(now, self.channels.is_expecting());
         if !self.channels.has_unreported() {

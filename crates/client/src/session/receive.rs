@@ -8,17 +8,16 @@ use super::{ACK_DELAY, Event, Link, Session, channel::ChannelState};
 
 /// A node that wants a handover asks again well within this time.
 const HANDOVER_TIME: Duration = Duration::from_secs(60);
-/// A right date and the cluster's clock differ by no more than this over a sleep.
-const DATE_LEEWAY: Duration = Duration::from_secs(10);
 
 impl Session {
     /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
     pub fn handle_frame(&mut self, now: Instant, link: Link, frame: DoorFrame) {
         let Some(frame) = self.assemble(now, link, frame) else { return self.hang_up(now, link) };
-        if let (true, &DoorFrame::Clock { millis }) = (self.dialer.is_dialling(link), &frame) {
-            self.offered_clock = Some((Duration::from_millis(millis), now));
+        if let DoorFrame::Clock { millis } = frame {
+            self.clock = Some((link, millis, now));
             return;
-        } else if self.dialer.is_dialling(link) {
+        }
+        if self.dialer.is_dialling(link) {
             return self.handle_greeting(now, link, frame);
         }
         if self.overlap.is_some_and(|(old, _)| old == link) {
@@ -42,21 +41,6 @@ impl Session {
         }
     }
 
-    /// What the cluster's clock has gained on this one was slept, whatever the date says. It only seems to have
-    /// lost the time for which it may have lain `unread`. A date that has gained far more was put ahead, so what it
-    /// showed before a join explains nothing.
-    pub(super) fn compare_clocks(&mut self, (theirs, ours): (Duration, Instant), unread: Duration) {
-        let known = self.clocks.map_or(theirs, |(reached, by)| reached + (ours - by));
-        let gain = theirs.saturating_sub(known);
-        let was_put_ahead = self.noticed_sleep > unread.saturating_add(gain + DATE_LEEWAY);
-        let noticed =
-            gain.min(if was_put_ahead { self.noticed_since_join } else { self.noticed_sleep });
-        self.slept += gain - noticed;
-        self.noticed_sleep = unread.min(self.noticed_sleep - noticed);
-        self.noticed_since_join = self.noticed_since_join.min(self.noticed_sleep);
-        self.clocks = Some((known.clamp(theirs, theirs.saturating_add(unread)), ours));
-    }
-
     /// A resume brings small frames first, and then the large one that the last connection was given
     /// up for. So only a connection that speaks after it would have been given up shows progress.
     fn forget_silences(&mut self, now: Instant) {
@@ -78,12 +62,7 @@ impl Session {
                 }
             }
             DoorFrame::Again { channel } => {
-                if let Some((join, sent_at)) =
-                    self.channels.get(channel).and_then(ChannelState::join_again)
-                {
-                    // The `clock` before this is newer than the join, so it has shown any earlier sleep.
-                    let since = sent_at.map_or(Duration::MAX, |it| now + self.slept - it);
-                    self.noticed_sleep = self.noticed_sleep.min(since);
+                if let Some(join) = self.channels.get(channel).and_then(ChannelState::join_again) {
                     self.frames.push_back((link, join));
                     self.send_watch(link, channel);
                 }
@@ -123,10 +102,7 @@ impl Session {
             DoorFrame::Behind { seconds } => {
                 self.heartbeat.hear_behind(now + Duration::from_secs(seconds.into()));
             }
-            DoorFrame::Piece { .. } => {}
-            DoorFrame::Clock { millis } => {
-                self.compare_clocks((Duration::from_millis(millis), now), Duration::MAX)
-            }
+            DoorFrame::Piece { .. } | DoorFrame::Clock { .. } => {}
             // A late answer, from when this connection was the spare.
             DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
             DoorFrame::Expiring { seconds } => {

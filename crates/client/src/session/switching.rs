@@ -50,9 +50,6 @@ impl Session {
         match frame {
             frame if self.spare.is_some() => self.handle_at_spare(now, link, frame),
             DoorFrame::Welcome { node, doors, window } => {
-                if let Some(clock) = self.offered_clock.take() {
-                    self.compare_clocks(clock, now + self.slept - self.hello_at);
-                }
                 self.handle_welcome(now, Welcomed { link, node, doors, window });
             }
             DoorFrame::Error { why } if is_final(&why) => self.handle_refusal(now, link, why),

@@ -137,8 +137,12 @@ impl Clock {
         self.time.unwrap_or_default()
     }
 
-    /// What the cluster's time would be without its steps. Sessions age by this, so clients count their sleeps by it.
-    pub(crate) fn steady_time(&self) -> Option<WallTime> {
+    /// What the cluster's time would be without its steps. Sessions age by this, and so do joins.
+    pub(crate) fn steady_time(&self) -> WallTime {
+        self.known_steady_time().unwrap_or(self.time())
+    }
+
+    fn known_steady_time(&self) -> Option<WallTime> {
         self.steady.max(self.witnessed_steady)
     }
 
@@ -210,7 +214,7 @@ impl Clock {
 
     pub(crate) fn for_a_peer(&self) -> Times {
         let Self { time: cluster, is_settled, .. } = *self;
-        let steady = self.steady_time();
+        let steady = self.known_steady_time();
         // The living may include two runs of one machine, and a peer would wait for both for ever.
         let electorate = self.electorate.size(0, self.own.instant);
         Times { wall: self.own.wall, cluster, steady, is_settled, electorate }
@@ -334,7 +338,7 @@ impl Clock {
             (self.time, expected) = (self.time.max(of_panel), expected.max(of_panel));
         }
         // What was only stored says nothing of how long all nodes were down, so it vouches for no clock.
-        let expected = expected.filter(|_| self.time.or(self.steady_time()).is_some());
+        let expected = expected.filter(|_| self.time.or(self.known_steady_time()).is_some());
         let is_near = |time: &WallTime| expected.is_some_and(|it| *time <= it + LARGE_STEP);
         self.large_step = match of_panel {
             _ if is_near(&of_neighbours) => None,

@@ -73,8 +73,8 @@ impl Gateway {
         let Some(connection) = connection.filter(|it| !it.channels.contains_key(&channel)) else {
             return true;
         };
-        if let ClientFrame::Join { repeat, .. } = *frame
-            && let Some(answer) = connection.stop_late_join(cx, channel, repeat)
+        if let ClientFrame::Join { repeat: Some(repeat), stamp, .. } = *frame
+            && let Some(answer) = connection.stop_late_join(cx, channel, (repeat, stamp))
         {
             send(cx, id, answer);
             return false;

@@ -1,10 +1,12 @@
 //! Stops the copy of a join that is so late that its actor may have admitted another, and forgotten that.
 //!
-//! A copy is late if it was long on its way, or if its client has repeated it long after the first. A client
-//! says the second itself. Of the first, the gateway knows only that a join was sent after the frame that it
-//! answers: the welcome, or a request to send it again. So it puts a join off, and asks for it, unless such a
-//! frame is recent. A client that has gone on over another connection doesn't answer, and any other loses
-//! one round trip.
+//! A copy is late if it was long on its way, or if its client has repeated it long after the first. A join's
+//! *stamp* shows both: it is a time that the cluster has told the client before the first copy. The gateway puts a
+//! first copy off unless its stamp is recent, tells the time, and asks for the join again. A client that has gone on
+//! over another connection doesn't answer, and any other loses one round trip.
+//!
+//! A client without stamps says itself how old a repeat is. Of the time on the way, the gateway then knows only
+//! that a join was sent after the frame that it answers: the welcome, or a request to send it again.
 //!
 //! The gateway's own copies are late if it was stopped, or cut off from the actor, for long. So a join goes on
 //! ageing here, but only for that time. While its copies get through, an actor that runs would answer, and one
@@ -22,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::admission::in_doubt;
 use super::channel::{ChannelState, Stage};
 use super::flight::Flight;
+use super::watchlist::Watchlist;
 use super::{Connection, Gateway, Shared, send};
 use crate::api::tuning::gateway::{
     EXPIRY_LEEWAY, JOIN_DELAYS_PER_TIMEOUT, JOIN_REPORTS_PER_TIMEOUT,
@@ -39,22 +42,29 @@ pub(super) struct Age {
     pub(super) counted_at: Instant,
     /// The time that didn't count, since its client was last told.
     untold_wait: Duration,
-    /// The cluster's time at which it would have begun, had all of it counted.
+    /// The cluster's steady time at which it would have begun, had all of it counted.
     born: WallTime,
     /// Whether its client was asked for it again, because the actor's node has found a copy too old.
     is_doubted: bool,
+    /// Whether it goes by its client's stamp.
+    is_stamped: bool,
+    /// Whether its client has yet to be asked for it again, since this node can't tell the time.
+    awaits_the_time: bool,
 }
 
 impl Age {
-    pub(super) fn new(cx: &Context, repeat: Option<u64>) -> Self {
-        let counted = Duration::from_millis(repeat.unwrap_or(0));
-        Self::as_of(cx, cx.clock.time(), counted)
-    }
-
     fn as_of(cx: &Context, time: WallTime, counted: Duration) -> Self {
         let micros = u64::try_from(counted.as_micros()).unwrap_or(u64::MAX);
         let (born, counted_at) = (WallTime(time.0.saturating_sub(micros)), cx.now.instant);
-        Self { counted, counted_at, untold_wait: Duration::ZERO, born, is_doubted: false }
+        Self {
+            counted,
+            counted_at,
+            untold_wait: Duration::ZERO,
+            born,
+            is_doubted: false,
+            is_stamped: false,
+            awaits_the_time: false,
+        }
     }
 
     /// What a copy says of it.
@@ -100,7 +110,7 @@ impl Gateway {
             }
             (&News::Late(late, at), Some((id, attempt))) if late == attempt => {
                 let connection = self.connections.get_mut(&id).expect("it was just found");
-                connection.doubt_join(cx, id, session.channel(), at);
+                connection.doubt_join(cx, id, (session.channel(), at), &mut self.shared.watched);
             }
             _ => {}
         }
@@ -109,62 +119,94 @@ impl Gateway {
 }
 
 impl Connection {
-    /// The answer to a join that must not go on. A plain client sends no second copy.
+    /// The age of a join that has just come. A plain client sends no second copy, so its joins are new.
+    pub(super) fn age_of_join(&self, cx: &Context, repeat: Option<u64>, stamp: Option<u64>) -> Age {
+        let (time, stamp) = (cx.clock.steady_time(), stamp.filter(|_| !self.plain));
+        let counted = match stamp {
+            Some(stamp) => {
+                let since = time.since(WallTime(stamp.saturating_mul(1000)));
+                since.saturating_sub(longest_delay(cx))
+            }
+            None => Duration::from_millis(repeat.filter(|_| !self.plain).unwrap_or(0)),
+        };
+        Age { is_stamped: stamp.is_some(), ..Age::as_of(cx, time, counted) }
+    }
+
+    /// The answer to a repeated join that must not go on.
     pub(super) fn stop_late_join(
         &self,
         cx: &Context,
         channel: Channel,
-        repeat: Option<u64>,
+        (repeat, stamp): (u64, Option<u64>),
     ) -> Option<DoorFrame> {
-        (!self.plain && Age::new(cx, repeat).is_too_great(cx))
+        (self.age_of_join(cx, Some(repeat), stamp).is_too_great(cx))
             .then(|| too_late(channel, "the join was repeated too late, so join again"))
     }
 
-    /// Asks for a join again if it may have been long on its way, and says whether it did.
-    pub(super) fn asks_again(
+    /// Whether this is a join that may have been long on its way, and so must be asked for again.
+    pub(super) fn may_be_late(&mut self, cx: &Context, channel: Channel, stage: &Stage) -> bool {
+        let (false, Stage::Joining(join)) = (self.plain, stage) else { return false };
+        if join.age.is_stamped {
+            return !cx.clock.is_set() || (!join.is_repeat && !join.age.counted.is_zero());
+        }
+        if let Some((_, asked_at)) = self.awaited_join.take_if(|(it, _)| *it == channel) {
+            self.joins_sent_after = Some(asked_at);
+        }
+        !self.joins_sent_after.is_some_and(|time| is_recent(cx, time))
+    }
+
+    /// Asks for a join again. One that needs a stamp waits until this node can tell the time.
+    pub(super) fn ask_again(
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
         channel: Channel,
-    ) -> bool {
-        if let Some((_, asked_at)) = self.awaited_join.take_if(|(it, _)| *it == channel) {
-            self.joins_sent_after = Some(asked_at);
-        }
-        let longest = cx.config.session_timeout / JOIN_DELAYS_PER_TIMEOUT;
-        let is_recent = |time: Instant| !cx.is_past(time + longest);
-        if self.plain || self.joins_sent_after.is_some_and(is_recent) {
-            return false;
+        watched: &mut Watchlist,
+    ) {
+        let state = self.channels.get_mut(&channel).expect("its caller has found it");
+        let Stage::Joining(join) = &mut state.stage else { return };
+        join.age.awaits_the_time = join.age.is_stamped && !cx.clock.is_set();
+        if join.age.awaits_the_time {
+            return self.watch(id, channel, watched);
         }
         // Joins come back in the order of the requests, so the first vouches for those behind it.
-        if !self.awaited_join.is_some_and(|(_, asked_at)| is_recent(asked_at)) {
+        if !self.awaited_join.is_some_and(|(_, asked_at)| is_recent(cx, asked_at)) {
             self.awaited_join = Some((channel, cx.now.instant));
         }
         self.tell_the_time(cx, id);
         send(cx, id, DoorFrame::Again { channel });
-        true
     }
 
     pub(super) fn tell_the_time(&self, cx: &mut Context, id: ConnectionId) {
-        if self.wants_clock
-            && cx.clock.is_set()
-            && let Some(time) = cx.clock.steady_time()
-        {
-            let millis = time.since(WallTime(0)).as_millis() as u64;
+        if self.wants_clock && cx.clock.is_set() {
+            let millis = cx.clock.steady_time().since(WallTime(0)).as_millis() as u64;
             send(cx, id, DoorFrame::Clock { millis });
         }
     }
 
     /// Makes sure that its client still waits for a join which was too old `at` this time.
-    fn doubt_join(&mut self, cx: &mut Context, id: ConnectionId, channel: Channel, at: WallTime) {
+    fn doubt_join(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        (channel, at): (Channel, WallTime),
+        watched: &mut Watchlist,
+    ) {
         let state = self.channels.get_mut(&channel).expect("its caller has found it");
+        let is_sole = state.has_sole_join();
         let (false, Stage::Joining(join)) = (state.is_put_off(), &mut state.stage) else { return };
-        (join.age.is_doubted, join.age.born) = (true, at.max(cx.clock.time()));
+        if join.age.is_stamped && !is_sole {
+            // Its client could add nothing. The next tick closes it, unless only that copy was old.
+            join.age.counted = join.age.counted.max(at.since(join.age.born));
+            return;
+        }
+        (join.age.is_doubted, join.age.born) = (true, at.max(cx.clock.steady_time()));
         if self.plain {
             state.renew_join(cx, Duration::ZERO);
             state.attach(cx, self.epoch);
         } else {
             self.joins_sent_after = None;
-            self.asks_again(cx, id, channel);
+            self.ask_again(cx, id, channel, watched);
         }
     }
 
@@ -177,8 +219,8 @@ impl Connection {
         channel: Channel,
         stage: Stage,
     ) {
-        if self.asks_again(cx, id, channel) {
-            return;
+        if self.may_be_late(cx, channel, &stage) {
+            return self.ask_again(cx, id, channel, &mut shared.watched);
         }
         let state = self.channels.get_mut(&channel).expect("its caller has found it");
         if let (false, Stage::Joining(second)) = (state.flight.is_put_off(), &stage) {
@@ -208,6 +250,10 @@ impl ChannelState {
         self.flight.is_put_off() || matches!(&self.stage, Stage::Joining(it) if it.age.is_doubted)
     }
 
+    pub(super) fn awaits_the_time(&self) -> bool {
+        matches!(&self.stage, Stage::Joining(it) if it.age.awaits_the_time)
+    }
+
     pub(super) fn has_sole_join(&self) -> bool {
         self.has_joined_here && matches!(&self.stage, Stage::Joining(it) if !it.is_repeat)
     }
@@ -217,9 +263,10 @@ impl ChannelState {
         let is_sole = self.has_sole_join();
         let Stage::Joining(join) = &mut self.stage else { return };
         join.age.count(cx, false);
-        let Age { counted, untold_wait, born, .. } = join.age;
-        let counted = if is_sole { Duration::ZERO } else { counted.max(age) };
-        join.age = Age { untold_wait, ..Age::as_of(cx, born, counted) };
+        let Age { counted, untold_wait, born, is_stamped, .. } = join.age;
+        let (counted, untold_wait) =
+            if is_sole { Default::default() } else { (counted.max(age), untold_wait) };
+        join.age = Age { untold_wait, is_stamped, ..Age::as_of(cx, born, counted) };
     }
 
     /// Counts a tick for a join that has no answer. Returns its close if it is too old, and otherwise now and
@@ -244,6 +291,15 @@ impl ChannelState {
             DoorFrame::Joining { channel, waited }
         })
     }
+}
+
+/// For so long a join may have been on its way, without that counting as its age.
+fn longest_delay(cx: &Context) -> Duration {
+    cx.config.session_timeout / JOIN_DELAYS_PER_TIMEOUT
+}
+
+fn is_recent(cx: &Context, time: Instant) -> bool {
+    !cx.is_past(time + longest_delay(cx))
 }
 
 fn too_late(channel: Channel, reason: &str) -> DoorFrame {
@@ -322,13 +378,26 @@ mod tests {
 
         /// What becomes of a join that comes at this second.
         fn join(&mut self, second: u64, channel: u32, repeat: Option<u64>) -> &'static str {
+            self.stamped_join(second, channel, repeat, None)
+        }
+
+        /// The same with a stamp, which is in seconds too.
+        fn stamped_join(
+            &mut self,
+            second: u64,
+            channel: u32,
+            repeat: Option<u64>,
+            stamp: Option<u64>,
+        ) -> &'static str {
+            let stamp = stamp.map(|it| it * 1000);
             self.1.begin_pass(at(second));
             let (channel, actor) = (Channel(channel), "room/1".parse().unwrap());
-            let join = ClientFrame::Join { channel, actor, subscribe: false, repeat };
+            let join = ClientFrame::Join { channel, actor, subscribe: false, repeat, stamp };
             self.0.handle(&mut self.1, ID, ClientEvent::Frame(join));
             let state = self.0.connections[&ID].channels.get(&channel);
             match (state.is_some_and(|it| !it.flight.is_put_off()), self.sent().pop()) {
                 (true, _) => "taken",
+                (false, None) => "waits",
                 (false, Some(DoorFrame::Again { .. })) => "again",
                 (false, Some(DoorFrame::Closed { why, .. })) if why.code == Code::Expired => {
                     "expired"
@@ -351,6 +420,48 @@ mod tests {
         assert_eq!(door.join(340, 5, None), "again", "the second copy was held too");
         assert_eq!(door.join(341, 5, None), "taken");
         assert_eq!(Door::new(None).join(140, 1, None), "taken");
+    }
+
+    /// A door whose node has long been up, and has the cluster's time at second 1000.
+    fn door_with_the_time() -> Door {
+        let mut door = Door::new(Some("phone"));
+        door.1
+            .clock
+            .read(Now { instant: at(60).instant, wall: at(0).wall + Duration::from_secs(60) });
+        door.1.clock.set(WallTime(1_000_000_000));
+        door
+    }
+
+    #[test]
+    fn a_stamp_alone_says_whether_a_join_is_taken() {
+        let mut door = door_with_the_time();
+        let first = [(1, 970), (2, 969), (3, 0)];
+        let first = first.map(|(channel, stamp)| door.stamped_join(1, channel, None, Some(stamp)));
+        assert_eq!(first, ["taken", "again", "again"]);
+        assert_eq!(door.stamped_join(140, 2, None, Some(1000)), "taken");
+        assert_eq!(door.stamped_join(140, 4, Some(u64::MAX), Some(850)), "taken");
+        assert_eq!(door.stamped_join(140, 5, Some(0), Some(849)), "expired");
+    }
+
+    #[test]
+    fn a_door_without_the_time_asks_for_a_stamped_join_once_it_has_the_time_also_after_a_move() {
+        let mut door = Door::new(Some("phone"));
+        assert_eq!(door.stamped_join(1, 1, Some(0), Some(990)), "waits");
+        assert_eq!((door.closes_at(1..5), door.copies()), (None, vec![]));
+        let (exported, mut target) = (door.0.export(&door.1, ID).unwrap(), door_with_the_time());
+        target.0.import(&mut target.1, ID, &exported);
+        (0..3).for_each(|_| target.0.tick(&mut target.1));
+        let asked = target.sent().into_iter().filter(|it| matches!(it, DoorFrame::Again { .. }));
+        assert_eq!(asked.count(), 1);
+        assert_eq!(target.stamped_join(5, 1, Some(0), Some(990)), "taken");
+    }
+
+    #[test]
+    fn a_stamped_repeat_expires_if_the_actors_node_has_a_later_time_than_its_door() {
+        let mut door = door_with_the_time();
+        assert_eq!(door.stamped_join(0, 1, Some(0), Some(1000)), "taken");
+        assert_eq!(door.hears_late(), []);
+        assert_eq!((door.copies(), door.closes_at(1..2)), (vec![], Some(1)));
     }
 
     #[test]

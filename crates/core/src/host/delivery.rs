@@ -34,7 +34,7 @@ impl Host {
             });
         }
         if let Mail::Join { born, .. } = &mut envelope.mail {
-            born.take_if(|it| cx.outlasts_sessions(cx.clock.time().since(*it)));
+            born.take_if(|it| cx.outlasts_sessions(cx.clock.steady_time().since(*it)));
         }
         let id = envelope.to;
         let Some(shard) = self.shards.of(id) else { return Some(envelope) };
@@ -47,7 +47,7 @@ impl Host {
         }
         if let Mail::Join { session, attempt, born: None, .. } = envelope.mail {
             let receipt = Receipt::of_refusal(session, Binding(0), 0);
-            let late = News::Late(attempt, cx.clock.time());
+            let late = News::Late(attempt, cx.clock.steady_time());
             refuse(cx, log, vec![Outgoing::news(envelope.via, receipt, late)]);
             return None;
         }

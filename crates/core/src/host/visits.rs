@@ -99,7 +99,7 @@ impl Host {
             may_draft: slot.snapshot_job != SnapshotJob::Failed,
             mail: Vec::new(),
             terms: Terms {
-                steady_time: cx.clock.steady_time().unwrap_or_default(),
+                steady_time: cx.clock.steady_time(),
                 was_taken_back: slot.was_taken_back,
                 room_for_letters,
                 room_to_linger,

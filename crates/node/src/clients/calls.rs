@@ -91,7 +91,13 @@ impl<'a> Request<'a> {
         let actor =
             deduplicator_of(&grant.subject, grant.backend, self.key.map_or(&any, str::as_bytes));
         grant.actors = vec![actor.to_string()];
-        let join = ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None };
+        let join = ClientFrame::Join {
+            channel: CHANNEL,
+            actor,
+            subscribe: false,
+            repeat: None,
+            stamp: None,
+        };
         Ok([opened, ClientEvent::Frame(join)])
     }
 

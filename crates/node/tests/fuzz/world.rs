@@ -144,6 +144,7 @@ impl World {
                 actor,
                 subscribe: true,
                 repeat: None,
+                stamp: None,
             }));
         }
     }

@@ -44,6 +44,8 @@ const SEEN: u8 = 0x12;
 const RECALL: u8 = 0x13;
 const FINISH: u8 = 0x14;
 const HELLO_WITH_CLOCK: u8 = 0x15;
+const STAMPED_JOIN: u8 = 0x16;
+const REPEATED_STAMPED_JOIN: u8 = 0x17;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -112,10 +114,15 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
             let out = out.byte(tag).number(VERSION).text(token);
             out.text(session.as_deref().unwrap_or("")).number(*epoch).number(*window)
         }
-        ClientFrame::Join { channel, actor, subscribe, repeat } => {
-            let out = out.byte(if repeat.is_some() { REPEATED_JOIN } else { JOIN });
+        ClientFrame::Join { channel, actor, subscribe, repeat, stamp } => {
+            let out = out.byte(match (repeat, stamp) {
+                (None, None) => JOIN,
+                (Some(_), None) => REPEATED_JOIN,
+                (None, Some(_)) => STAMPED_JOIN,
+                (Some(_), Some(_)) => REPEATED_STAMPED_JOIN,
+            });
             let out = out.number(channel.0).text(actor.as_str()).byte(u8::from(*subscribe));
-            repeat.iter().fold(out, |out, age| out.number(*age))
+            repeat.iter().chain(stamp).fold(out, |out, millis| out.number(*millis))
         }
         ClientFrame::Resume { channel, actor, binding, ack, received } => {
             let out = out.byte(RESUME).number(channel.0).text(actor.as_str());
@@ -171,11 +178,16 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
             }
         }
         HELLO_OF_VERSION_1 => return Err(DecodeError::Version(1)),
-        tag @ (JOIN | REPEATED_JOIN) => ClientFrame::Join {
+        tag @ (JOIN | REPEATED_JOIN | STAMPED_JOIN | REPEATED_STAMPED_JOIN) => ClientFrame::Join {
             channel: input.channel()?,
             actor: input.actor()?,
             subscribe: input.flag("subscribe")?,
-            repeat: (tag == REPEATED_JOIN).then(|| input.number("repeat")).transpose()?,
+            repeat: matches!(tag, REPEATED_JOIN | REPEATED_STAMPED_JOIN)
+                .then(|| input.number("repeat"))
+                .transpose()?,
+            stamp: matches!(tag, STAMPED_JOIN | REPEATED_STAMPED_JOIN)
+                .then(|| input.number("stamp"))
+                .transpose()?,
         },
         RESUME => ClientFrame::Resume {
             channel: input.channel()?,

@@ -118,6 +118,8 @@ pub(super) enum Object {
         subscribe: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         repeat: Option<u64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        stamp: Option<u64>,
     },
     Resume {
         #[serde(default)]
@@ -237,8 +239,8 @@ impl TryFrom<Object> for ClientFrame {
                 window: window.unwrap_or(0),
                 clock,
             },
-            Object::Join { channel, actor, subscribe, repeat } => {
-                Self::Join { channel: Channel(channel), actor, subscribe, repeat }
+            Object::Join { channel, actor, subscribe, repeat, stamp } => {
+                Self::Join { channel: Channel(channel), actor, subscribe, repeat, stamp }
             }
             Object::Resume { channel, actor, binding, ack, received } => {
                 Self::Resume { channel: Channel(channel), actor, binding, ack, received }
@@ -277,8 +279,8 @@ impl From<ClientFrame> for Object {
                 let (version, window) = (window > 0).then_some((VERSION, window)).unzip();
                 Self::Hello { token, session, epoch, version, window, clock }
             }
-            ClientFrame::Join { channel, actor, subscribe, repeat } => {
-                Self::Join { channel: channel.0, actor, subscribe, repeat }
+            ClientFrame::Join { channel, actor, subscribe, repeat, stamp } => {
+                Self::Join { channel: channel.0, actor, subscribe, repeat, stamp }
             }
             ClientFrame::Resume { channel, actor, binding, ack, received } => {
                 Self::Resume { channel: channel.0, actor, binding, ack, received }

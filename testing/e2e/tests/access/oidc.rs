@@ -134,6 +134,7 @@ fn a_new_key_works_at_once_and_a_withdrawn_one_stops() -> Result<()> {
         actor: "counter/1".parse()?,
         subscribe: false,
         repeat: None,
+        stamp: None,
     };
     binary::encode_client(
         &ClientFrame::Hello {
@@ -191,7 +192,13 @@ fn what_follows_a_renewal_waits_with_it_for_a_new_key() -> Result<()> {
     // In the same message, and in the next.
     provider.state().keys.push(keys[1].jwk());
     let actor = "guest/red".parse()?;
-    let join = ClientFrame::Join { channel: Channel(1), actor, subscribe: false, repeat: None };
+    let join = ClientFrame::Join {
+        channel: Channel(1),
+        actor,
+        subscribe: false,
+        repeat: None,
+        stamp: None,
+    };
     let mut message = Vec::new();
     [renew(1, "red"), join].iter().for_each(|frame| binary::encode_client(frame, &mut message));
     ada.socket.send(message.into())?;

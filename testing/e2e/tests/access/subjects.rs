@@ -15,6 +15,7 @@ fn join(client: &mut RawClient, channel: u32, actor: &str) -> Result<(), Failure
         actor,
         subscribe: true,
         repeat: None,
+        stamp: None,
     });
     client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
 }

@@ -78,6 +78,7 @@ fn an_expired_token_keeps_its_channels_and_opens_no_other_until_it_is_renewed() 
             actor,
             subscribe: false,
             repeat: None,
+            stamp: None,
         });
         ada.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
     };

@@ -241,6 +241,7 @@ fn a_player_whose_save_aborts_just_before_her_own_join_is_barred_at_once() -> Re
         actor: actor.parse()?,
         subscribe: false,
         repeat: None,
+        stamp: None,
     });
     settles_after(&cluster, 1)?;
     let bans = decant(&cluster, "bans").exits_with(0)?;
@@ -265,6 +266,7 @@ fn a_player_who_hides_behind_others_in_a_save_that_aborts_is_barred_and_halts_no
         actor: actor.parse()?,
         subscribe: false,
         repeat: None,
+        stamp: None,
     });
     settles_after(&cluster, 1)?;
     let bans = decant(&cluster, "bans").exits_with(0)?;

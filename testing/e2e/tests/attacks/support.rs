@@ -70,6 +70,7 @@ pub(crate) fn join(client: &mut RawClient, channel: u32, actor: &str) -> Result<
         actor,
         subscribe: false,
         repeat: None,
+        stamp: None,
     });
     client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
 }

@@ -110,7 +110,13 @@ fn a_channel_whose_number_is_used_again_acknowledges_nothing_of_the_earlier_one(
     assert_eq!(client.failure().code, Code::Left);
 
     let actor = "counter/1".parse()?;
-    client.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None });
+    client.send(&ClientFrame::Join {
+        channel: CHANNEL,
+        actor,
+        subscribe: false,
+        repeat: None,
+        stamp: None,
+    });
     client.post(None, "add", ());
     let frame = client.frame();
     assert!(

@@ -254,7 +254,8 @@ fn a_join_that_a_proxy_holds_until_its_session_is_forgotten_is_not_admitted_agai
     assert_eq!(new.failure().code, Code::Left);
     thread::sleep(Duration::from_secs(15));
     let actor = "counter/1".parse().unwrap();
-    let join = ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None };
+    let join =
+        ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None, stamp: None };
     old.send(&join);
     // Its client has left this connection, and answers nothing on it.
     old.joins.clear();
@@ -268,6 +269,7 @@ fn a_join_that_a_proxy_holds_until_its_session_is_forgotten_is_not_admitted_agai
         actor: "counter/1".parse().unwrap(),
         subscribe: false,
         repeat: None,
+        stamp: None,
     });
     assert!(matches!(new.frame(), Some(DoorFrame::Joined { channel: Channel(2), .. })));
 }

@@ -202,7 +202,13 @@ fn flood(cluster: &Cluster, players: usize, message: &impl typed::Message) -> Re
         client.subscribe(&format!("puppet/{number}").parse()?)?;
         client.call(&Order::Shout(600_000))?;
         let actor = "counter/flooded".parse()?;
-        client.send(&ClientFrame::Join { channel, actor, subscribe: false, repeat: None });
+        client.send(&ClientFrame::Join {
+            channel,
+            actor,
+            subscribe: false,
+            repeat: None,
+            stamp: None,
+        });
         let text = json::encode_client(&tell);
         thread::spawn(move || while client.socket.send(text.clone().into()).is_ok() {});
     }

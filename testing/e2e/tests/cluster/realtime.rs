@@ -235,7 +235,13 @@ fn while_it_moves<T>(
 
 fn start_join(client: &mut RawClient, pitch: &Ref<Pitch>) {
     let actor = pitch.address().clone();
-    client.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None });
+    client.send(&ClientFrame::Join {
+        channel: CHANNEL,
+        actor,
+        subscribe: false,
+        repeat: None,
+        stamp: None,
+    });
     sleep(Duration::from_millis(200));
 }
 
@@ -287,7 +293,13 @@ fn start_with_ann_at_her_limit() -> Result<(Stage, RawClient)> {
             }
             Ok(())
         })?;
-        ann.send(&ClientFrame::Join { channel, actor, subscribe: false, repeat: None });
+        ann.send(&ClientFrame::Join {
+            channel,
+            actor,
+            subscribe: false,
+            repeat: None,
+            stamp: None,
+        });
         ann.wait_for(|it| matches!(it, DoorFrame::Joined { .. }).then_some(()))?;
     }
     Ok((stage, ann))

@@ -32,6 +32,7 @@ fn join_and_vanish(
             actor: hall.clone(),
             subscribe: true,
             repeat: None,
+            stamp: None,
         });
         client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))?;
     }

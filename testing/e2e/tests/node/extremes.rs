@@ -118,7 +118,13 @@ fn a_player_that_joins_without_end_is_slowed_down() {
         let channels = (round * 50..(round + 1) * 50).map(Channel);
         for channel in channels.clone() {
             let actor = "counter/1".parse().unwrap();
-            player.send(&ClientFrame::Join { channel, actor, subscribe: true, repeat: None });
+            player.send(&ClientFrame::Join {
+                channel,
+                actor,
+                subscribe: true,
+                repeat: None,
+                stamp: None,
+            });
             player.send(&ClientFrame::Leave { channel });
         }
         let closings = channels.map(|_| {

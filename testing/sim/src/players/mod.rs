@@ -48,8 +48,6 @@ struct Player {
     away: bool,
     /// What its device's clocks have left out.
     slept: Micros,
-    /// Whether its library is one that knows nothing of the cluster's clock.
-    is_old: bool,
     /// Whether a node has cut one of its connections.
     was_cut: bool,
     /// When it last lost a connection, or was gone or didn't read.
@@ -168,7 +166,6 @@ impl World {
             timeout_at,
             away: false,
             slept: 0,
-            is_old: false,
             was_cut: false,
             troubled_at: 0,
             advanced_at: 0,
@@ -201,9 +198,6 @@ impl World {
 
     pub(crate) fn player_hears(&mut self, player: usize, link: Link, frame: DoorFrame) -> Verdict {
         let now = self.instant(player);
-        if self.players.all[player].is_old && matches!(frame, DoorFrame::Clock { .. }) {
-            return Ok(());
-        }
         self.players.all[player].client.hear(now, link, frame);
         self.drive(player)
     }
@@ -448,13 +442,6 @@ impl World {
     pub(crate) fn trickle(&mut self, player: usize) {
         let links: Vec<_> = self.players.all[player].links.values().copied().collect();
         links.into_iter().for_each(|id| self.let_trickle(id));
-    }
-
-    /// Its library goes by its device's clocks alone, as those of the first release do.
-    pub(crate) fn add_player_with_old_library(&mut self) -> usize {
-        let player = self.add_player(false);
-        self.players.all[player].is_old = true;
-        player
     }
 
     /// Its device sleeps, and its date is set back by as much meanwhile.

@@ -36,7 +36,13 @@ impl Plain {
     pub(super) fn join(&mut self, actor: Address, subscribe: bool) -> Channel {
         self.channels += 1;
         let channel = Channel(self.channels);
-        self.frames.push_back(ClientFrame::Join { channel, actor, subscribe, repeat: None });
+        self.frames.push_back(ClientFrame::Join {
+            channel,
+            actor,
+            subscribe,
+            repeat: None,
+            stamp: None,
+        });
         channel
     }
 

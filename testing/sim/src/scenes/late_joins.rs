@@ -129,15 +129,6 @@ fn a_join_is_not_admitted_again_after_a_sleep_that_its_devices_date_has_hidden()
 }
 
 #[test]
-#[should_panic(expected = "the join was admitted again")]
-fn known_issue_an_old_librarys_join_is_not_admitted_again_after_a_hidden_sleep() {
-    tell_with(short_timeout, |world| {
-        let player = world.add_player_with_old_library();
-        sleep_behind_a_join(world, player)
-    });
-}
-
-#[test]
 fn a_young_join_outlasts_a_reconnect_though_the_clusters_clock_is_set_forward() {
     tell_with(short_timeout, |world| {
         world.run_for(2 * SECOND)?;

@@ -473,7 +473,8 @@ fn plain_spectators_that_hardly_read_are_written_few_views_and_are_not_closed() 
         let session = connection.session.with_channel(channel);
         it.gateway.open(&mut it.cx, id, connection, false);
         let actor = "room/1".parse().unwrap();
-        let join = ClientFrame::Join { channel, actor, subscribe: false, repeat: None };
+        let join =
+            ClientFrame::Join { channel, actor, subscribe: false, repeat: None, stamp: None };
         for frame in [join, ClientFrame::Watch { channel, version: 0 }] {
             it.gateway.handle(&mut it.cx, id, ClientEvent::Frame(frame));
         }

@@ -60,7 +60,8 @@ fn a_join_that_comes_first_takes_no_resumes_place() {
     it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant.backend = false;
     let join = |it: &mut Cramped, number| {
         let (channel, actor) = (Channel(number), "room/2".parse().unwrap());
-        let join = ClientFrame::Join { channel, actor, subscribe: false, repeat: None };
+        let join =
+            ClientFrame::Join { channel, actor, subscribe: false, repeat: None, stamp: None };
         it.handle(ClientEvent::Frame(join));
     };
     join(&mut it, 1000);
