@@ -216,7 +216,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A recovery ignored the one sound replica](last-replica-is-ignored.md)
 - [A recovery never ended if one actor's turns took over 10 s to log](long-tail-is-never-recovered.md)
 - [A recovery waited for ever for the last node of the dead one's build](a-recovery-waited-for-the-last-of-a-build.md)
-- [A release can change an `Opaque` unnoticed](an-opaque-took-a-variant-for-another.md)
+- [A release could change an `Opaque` unnoticed](an-opaque-took-a-variant-for-another.md)
 - [A release that dropped a kind hung its roll](a-dropped-kind-hung-its-roll.md)
 - [A removed replica counted as alive](a-removed-replica-counted-as-alive.md)
 - [A renewal behind thousands of waiting joins got its node declared dead](waiting-joins-stopped-a-node.md)

@@ -1,6 +1,6 @@
-# A release can change an `Opaque` unnoticed
+# A release could change an `Opaque` unnoticed
 
-**Found by** reading, in [Failing closed](../failing-closed.md), and listed by a tester, a model; known-14. **It is still open.**
+**Found by** reading, in [Failing closed](../failing-closed.md), and listed by a tester, a model; known-14. It is mended, at the third attempt: see [Loading every value](../loading-every-value.md).
 
 **How it shows.** After a rollback, `#[serde(other)]` reads a new variant as the catch-all, and the next update stores that. An `f64` is rounded to an `f32` likewise, and a `Value` reads `Some(None)` as `null`.
 
@@ -13,7 +13,7 @@ Comparing all values would also stop a type that normalises what it reads. A fix
 
 A client's unknown fields are still dropped and its floats rounded, by choice.
 
-**The tests.** The two `known_issue_` tests in `data/tests/opaque.rs`.
+**The tests** are in `data/tests/opaque.rs`.
 
 **A second attempt kept the value, and was taken out too.** A load never changes the stored bytes; only the next `update` does. So that wrote the value before and after its change, and kept the stored bytes of each part
 that was the same in both. Maps were paired by their keys, and a list only if it had just grown at its end. The later release then found its variant and its float again, and nothing was refused.

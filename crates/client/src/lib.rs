@@ -37,7 +37,7 @@ pub use client::{
 };
 #[doc(hidden)]
 pub use decant_data;
-pub use decant_data::{Data, Opaque};
+pub use decant_data::{Data, Lenient, Opaque};
 /// Makes a struct or an enum [`Data`], as a message and its reply must be. See `decant::data`.
 pub use decant_data_macros::client_data as data;
 pub use decant_wire::{Address, Code, Failure, TraceContext, message, typed::Message};

@@ -31,6 +31,6 @@ pub use error::{Error, Result};
 pub use fold::fold;
 pub use local::Local;
 pub use model::{Data, Empty, Key};
-pub use opaque::Opaque;
+pub use opaque::{Lenient, Opaque, OpaqueValue};
 
 pub use shadowed::{Frozen, Shadowed};

@@ -1,6 +1,6 @@
 //! Any serde value within a state or a message.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::{any::type_name, fmt, marker::PhantomData, ops::Deref, sync::Arc};
 
 use bytes::Bytes;
@@ -17,9 +17,12 @@ use crate::{Data, Error, Result, codec};
 /// code loses, such as a skipped field, is lost at once and in plain sight. No move, sleep or crash changes it
 /// later. Don't change it through a lock or an atomic within it, since that is never saved.
 ///
-/// Each change writes and reads the whole value, and the log gets all of it. It may nest 128 levels deep. A
-/// cluster can't check a release that changes the type. A build only refuses to load a value of which it would
-/// drop a part, such as a field that it lacks or has renamed, or a number that it takes for a variant.
+/// Each change writes and reads the whole value, and the log gets all of it. It may nest 128 levels deep.
+///
+/// A cluster can't check a release that changes the type. So a build loads a value only if it would write all
+/// of it back, and otherwise the actor waits. That stops a field which the type lacks or has renamed, a variant
+/// that `#[serde(other)]` or an alias takes for another, and a number that is rounded. If such a change is
+/// meant, see [`Lenient`].
 ///
 /// ```
 /// # use decant_data::Opaque;
@@ -27,14 +30,36 @@ use crate::{Data, Error, Result, codec};
 /// settings.update(|it| it["rounds"] = 3.into());
 /// assert_eq!(settings["rounds"], 3);
 /// ```
-pub struct Opaque<T>(Arc<ReadBack<T>>);
+pub type Opaque<T> = OpaqueValue<T, false>;
+
+/// An [`Opaque`] whose type may read a stored text or number as another.
+///
+/// Use it for a type that retires variants by `#[serde(other)]` or an alias, or that rounds or tidies what it
+/// reads. The next update then stores the changed value, also after a rollback. A build still refuses to drop a
+/// field. It has the bytes of an `Opaque`, so a release may change one into the other.
+pub type Lenient<T> = OpaqueValue<T, true>;
+
+/// The type behind [`Opaque`] and [`Lenient`]. Use those names.
+pub struct OpaqueValue<T, const IS_LENIENT: bool>(Arc<ReadBack<T>>);
 
 struct ReadBack<T> {
     bytes: Bytes,
     value: T,
 }
 
-impl<T: Serialize + DeserializeOwned> Opaque<T> {
+/// What a type must write back of the bytes that it has read.
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    /// As many items in each place, with a text wherever there was one.
+    Places,
+    /// The same values too, to the precision of an `f32`.
+    RoundedValues,
+    Values,
+}
+
+impl<T: Serialize + DeserializeOwned, const L: bool> OpaqueValue<T, L> {
+    const CHECK: Check = if L { Check::Places } else { Check::Values };
+
     /// Writes the value, and keeps what is read back.
     ///
     /// # Panics
@@ -56,13 +81,12 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
     fn read_back(written: Vec<u8>) -> Result<Self> {
         let first = Self::from_bytes(written)?;
         // What the type writes and doesn't read is left out, or it would pass for another release's field.
-        match first.shrunk()? {
-            Some(bytes) => {
-                drop(first);
-                Self::load(bytes)
-            }
-            None => Ok(first),
+        let again = codec::write_raw(&first.0.value)?;
+        if first_lost(&first.0.bytes, &again, Self::CHECK).is_none() {
+            return Ok(first);
         }
+        drop(first);
+        Self::load(again, Self::CHECK)
     }
 
     /// Changes a copy of the value, and then keeps that as [`new`](Self::new) does.
@@ -84,69 +108,135 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
         Ok(Self(Arc::new(ReadBack { value: codec::read_leniently(&bytes)?, bytes })))
     }
 
-    /// It fails if the next update would lose a part, as it would a field that only another release has.
-    fn load(bytes: Vec<u8>) -> Result<Self> {
+    /// It fails if the next update would lose something, as it would a field that only another release has.
+    fn load(bytes: Vec<u8>, check: Check) -> Result<Self> {
+        let name = type_name::<T>();
         let loaded = Self::from_bytes(bytes).map_err(|why| {
-            Error::new(format!("an `Opaque<{}>` can't read its value: {why}", type_name::<T>()))
+            Error::new(format!("an `Opaque<{name}>` can't read its value: {why}"))
         })?;
-        match loaded.shrunk()? {
-            Some(_) => Err(Error::new(format!(
-                "this build's `{}` would drop a part of its value",
-                type_name::<T>()
-            ))),
-            None => Ok(loaded),
+        let (old, new) = (&loaded.0.bytes, &codec::write_raw(&loaded.0.value)?);
+        let Some(changed) = first_lost(old, new, check) else { return Ok(loaded) };
+        let at = |field: &[u8]| match field {
+            [] => String::new(),
+            _ => format!(" at `{}`", field.escape_ascii()),
+        };
+        Err(Error::new(match first_lost(old, new, Check::Places) {
+            Some(dropped) => {
+                format!("this build's `{name}` would drop a part of its value{}", at(dropped))
+            }
+            None => format!(
+                "this build's `{name}` would change its value{}; if that is meant, make its `Opaque` a \
+                 `Lenient`",
+                at(changed)
+            ),
+        }))
+    }
+
+    /// Loads what an operator has written. JSON has no `f32`, so it is stored as the type has rounded it.
+    fn import(bytes: Vec<u8>) -> Result<Self> {
+        match L {
+            true => Self::load(bytes, Check::Places),
+            false => Self::try_new(&Self::load(bytes, Check::RoundedValues)?.0.value),
         }
     }
+}
 
-    /// The bytes of the value, if they lack a part of those that it was read from.
-    fn shrunk(&self) -> Result<Option<Vec<u8>>> {
-        Ok(Some(codec::write_raw(&self.0.value)?)
-            .filter(|it| *it != self.0.bytes && !has_all_parts(it, &self.0.bytes)))
+/// The innermost field of an item that `old` has and `new` lacks. A hashed collection may have changed their order.
+fn first_lost<'a>(old: &'a [u8], new: &[u8], check: Check) -> Option<&'a [u8]> {
+    if old == new {
+        return None;
     }
+    let sorted = |bytes| {
+        let mut hashes = Vec::from_iter(items(bytes, check).map(|(hash, _)| hash));
+        hashes.sort_unstable();
+        hashes.into_iter()
+    };
+    let mut new = sorted(new);
+    let lost = sorted(old).find(|old| !new.any(|new| new == *old))?;
+    items(old, check).find_map(|(hash, field)| (hash == lost).then_some(field))
 }
 
-/// Whether `new` has as many items as `old` in each place. A hashed collection may have changed their order.
-fn has_all_parts(new: &[u8], old: &[u8]) -> bool {
-    let mut new = places(new).into_iter();
-    places(old).into_iter().all(|old| new.any(|new| new == old))
-}
-
-/// For each item, a hash of the names that lead to it and of whether it is a text, as a variant is. They are sorted.
-fn places(mut bytes: &[u8]) -> Vec<u64> {
-    struct Container {
-        place: u64,
+/// For each item, a hash of the names that lead to it and of what is checked of it, and the last of those names.
+fn items(mut bytes: &[u8], check: Check) -> impl Iterator<Item = (u64, &[u8])> {
+    struct Container<'a> {
+        place: (u64, &'a [u8]),
         /// The place of the entry that is being read.
-        entry: u64,
+        entry: (u64, &'a [u8]),
         items_left: u64,
         is_map: bool,
     }
-    let hasher = BuildHasherDefault::<DefaultHasher>::new();
-    let (mut places, mut open) = (Vec::new(), Vec::<Container>::new());
-    while let Some(item) = item::take(&mut bytes) {
+    let mut open = Vec::<Container>::new();
+    std::iter::from_fn(move || {
+        let item = item::take(&mut bytes)?;
         while open.pop_if(|it| it.items_left == 0).is_some() {}
-        let place = open.last_mut().map_or(0, |outer| {
+        let place = open.last_mut().map_or((0, &[][..]), |outer| {
             if outer.is_map && outer.items_left & 1 == 0 {
                 outer.entry = match item {
-                    Item::Text(name) => hasher.hash_one((outer.place, name)),
+                    Item::Text(name) => (hash((outer.place.0, name)), name),
                     _ => outer.place,
                 };
             }
             outer.items_left -= 1;
             outer.entry
         });
-        places.push(place ^ u64::from(matches!(item, Item::Text(_))));
-        let (items_left, is_map) = match item {
-            Item::List(count) => (count.into(), false),
-            Item::Map(count) => (2 * u64::from(count), true),
-            _ => continue,
-        };
-        open.push(Container { place, entry: place, items_left, is_map });
-    }
-    places.sort_unstable();
-    places
+        let container = |items_left, is_map| Container { place, entry: place, items_left, is_map };
+        match item {
+            Item::List(count) => open.push(container(count.into(), false)),
+            Item::Map(count) => open.push(container(2 * u64::from(count), true)),
+            _ => {}
+        }
+        Some((hash((place.0, check.view_of(item))), place.1))
+    })
 }
 
-impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Data for Opaque<T> {
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+/// What a [`Check`] sees of an item.
+#[derive(Hash)]
+enum Seen<'a> {
+    Something,
+    Nil(u8),
+    Bool(bool),
+    Whole(i128),
+    Fraction(u64),
+    Text(&'a [u8]),
+    Bytes(&'a [u8]),
+}
+
+impl Check {
+    fn view_of(self, item: Item<'_>) -> Seen<'_> {
+        // An integer that has become a float is the same value, as long as the float holds all of it.
+        let number = |it: f64| match it as i128 {
+            whole if whole as f64 == it => Seen::Whole(whole),
+            _ => Seen::Fraction(it.to_bits()),
+        };
+        let rounded = |it: f64| number((it as f32).into());
+        match (self, item) {
+            (Self::Places, Item::Text(_)) => Seen::Text(&[]),
+            (Self::Places, _) | (_, Item::List(_) | Item::Map(_) | Item::Reserved) => {
+                Seen::Something
+            }
+            (_, Item::Nil) => Seen::Nil(0),
+            (_, Item::SomeNil(somes)) => Seen::Nil(somes),
+            (_, Item::Bool(it)) => Seen::Bool(it),
+            (Self::RoundedValues, Item::Unsigned(it)) => rounded(it as f64),
+            (Self::RoundedValues, Item::Signed(it)) => rounded(it as f64),
+            (Self::RoundedValues, Item::F64(it)) => rounded(it),
+            (_, Item::Unsigned(it)) => Seen::Whole(it.into()),
+            (_, Item::Signed(it)) => Seen::Whole(it.into()),
+            (_, Item::F32(it)) => number(it.into()),
+            (_, Item::F64(it)) => number(it),
+            (_, Item::Text(text)) => Seen::Text(text),
+            (_, Item::Bytes(bytes) | Item::Extension(bytes)) => Seen::Bytes(bytes),
+        }
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static, const L: bool> Data
+    for OpaqueValue<T, L>
+{
     fn format(_: &mut Builder) -> Format {
         Format::Opaque
     }
@@ -160,7 +250,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Data for Opaque<T>
     }
 }
 
-impl<T> Deref for Opaque<T> {
+impl<T, const L: bool> Deref for OpaqueValue<T, L> {
     type Target = T;
 
     fn deref(&self) -> &T {
@@ -168,34 +258,34 @@ impl<T> Deref for Opaque<T> {
     }
 }
 
-impl<T> Clone for Opaque<T> {
+impl<T, const L: bool> Clone for OpaqueValue<T, L> {
     fn clone(&self) -> Self {
         Self(self.0.clone())
     }
 }
 
-impl<T: Serialize + DeserializeOwned + Default> Default for Opaque<T> {
+impl<T: Serialize + DeserializeOwned + Default, const L: bool> Default for OpaqueValue<T, L> {
     fn default() -> Self {
         Self::new(T::default())
     }
 }
 
-impl<T: Serialize + DeserializeOwned> From<T> for Opaque<T> {
+impl<T: Serialize + DeserializeOwned, const L: bool> From<T> for OpaqueValue<T, L> {
     #[track_caller]
     fn from(value: T) -> Self {
         Self::new(value)
     }
 }
 
-impl<T: PartialEq> PartialEq for Opaque<T> {
+impl<T: PartialEq, const L: bool> PartialEq for OpaqueValue<T, L> {
     fn eq(&self, other: &Self) -> bool {
         **self == **other
     }
 }
 
-impl<T: Eq> Eq for Opaque<T> {}
+impl<T: Eq, const L: bool> Eq for OpaqueValue<T, L> {}
 
-impl<T: fmt::Debug> fmt::Debug for Opaque<T> {
+impl<T: fmt::Debug, const L: bool> fmt::Debug for OpaqueValue<T, L> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         (**self).fmt(f)
     }
@@ -203,7 +293,7 @@ impl<T: fmt::Debug> fmt::Debug for Opaque<T> {
 
 /// Its bytes are those of the value. Decant's writer takes them as they are, since to write the value again
 /// might lose more.
-impl<T: Serialize> Serialize for Opaque<T> {
+impl<T: Serialize, const L: bool> Serialize for OpaqueValue<T, L> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if codec::is_own::<S::Error>() {
             return to.serialize_newtype_struct(codec::RAW, &self.0.bytes);
@@ -212,32 +302,42 @@ impl<T: Serialize> Serialize for Opaque<T> {
     }
 }
 
-impl<'de, T: Serialize + DeserializeOwned> Deserialize<'de> for Opaque<T> {
+impl<'de, T: Serialize + DeserializeOwned, const L: bool> Deserialize<'de> for OpaqueValue<T, L> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let name = if codec::is_own::<D::Error>() { codec::RAW } else { "Opaque" };
         from.deserialize_newtype_struct(name, Visitor(PhantomData))
     }
 }
 
-struct Visitor<T>(PhantomData<T>);
+struct Visitor<T, const L: bool>(PhantomData<T>);
 
-impl<'de, T: Serialize + DeserializeOwned> de::Visitor<'de> for Visitor<T> {
-    type Value = Opaque<T>;
+impl<'de, T: Serialize + DeserializeOwned, const L: bool> de::Visitor<'de> for Visitor<T, L> {
+    type Value = OpaqueValue<T, L>;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("any value")
     }
 
     /// The bytes that a game has saved.
-    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Opaque<T>, E> {
+    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<OpaqueValue<T, L>, E> {
         codec::restore_numbers(bytes.into())
-            .and_then(|it| Opaque::load(it.into()))
+            .and_then(|it| OpaqueValue::load(it.into(), OpaqueValue::<T, L>::CHECK))
+            .map_err(E::custom)
+    }
+
+    /// The bytes that an operator has written.
+    fn visit_byte_buf<E: de::Error>(self, bytes: Vec<u8>) -> Result<OpaqueValue<T, L>, E> {
+        codec::restore_numbers(bytes.into())
+            .and_then(|it| OpaqueValue::import(it.into()))
             .map_err(E::custom)
     }
 
     /// A client's value. Its own bytes aren't kept, since they may have more than the game can see.
-    fn visit_newtype_struct<D: Deserializer<'de>>(self, from: D) -> Result<Opaque<T>, D::Error> {
+    fn visit_newtype_struct<D: Deserializer<'de>>(
+        self,
+        from: D,
+    ) -> Result<OpaqueValue<T, L>, D::Error> {
         let written = codec::write_raw(&T::deserialize(from)?);
-        written.and_then(Opaque::read_back).map_err(de::Error::custom)
+        written.and_then(OpaqueValue::read_back).map_err(de::Error::custom)
     }
 }

@@ -10,7 +10,7 @@ use std::{fmt::Debug, sync::Arc};
 use bytes::Bytes;
 use decant_data::codec::{self, MAX_LEVELS, STACK_BYTES};
 use decant_data::shape::Shape;
-use decant_data::{Data, Key, Local, Opaque, data, patch};
+use decant_data::{Data, Key, Lenient, Local, Opaque, data, patch};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -310,7 +310,9 @@ fn one_more<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
 
 #[test]
 fn an_opaque_value_goes_on_as_it_was_read_back() {
-    let first = Opaque::new(Lossy { number: 0, lost: 9 });
+    let refusal = Opaque::try_new(&Lossy { number: 0, lost: 9 }).unwrap_err();
+    assert!(refusal.to_string().contains("would change its value at `number`"), "{refusal}");
+    let first = Lenient::new(Lossy { number: 0, lost: 9 });
     assert_eq!(*first, Lossy { number: 1, lost: 0 });
     let mut second = first.clone();
     second.update(|it| (it.number, it.lost) = (it.number + 10, 9));

@@ -2,14 +2,18 @@
 
 use std::collections::{HashMap, HashSet};
 
-use decant_data::{Opaque, Result, codec};
+use decant_data::{Data, Lenient, Opaque, Result, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 fn load<T: Serialize + DeserializeOwned + Send + Sync + 'static>(old: Value) -> Result<Opaque<T>> {
+    codec::load(&saved(&Opaque::new(old)))
+}
+
+fn saved(value: &impl Data) -> Vec<u8> {
     let mut bytes = Vec::new();
-    codec::save(&mut bytes, &Opaque::new(old), usize::MAX).unwrap();
-    codec::load(&bytes)
+    codec::save(&mut bytes, value, usize::MAX).unwrap();
+    bytes
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -102,24 +106,62 @@ enum Pet {
 
 #[test]
 fn an_update_stores_a_part_that_it_sets_to_what_it_was_read_as() {
-    let mut pet = load::<Pet>(json!({ "type": "Dragon" })).unwrap();
+    let mut pet = codec::load::<Lenient<Pet>>(&written(&json!({ "type": "Dragon" }))).unwrap();
     pet.update(|it| *it = Pet::Unknown);
     assert_eq!(written(&pet), written(&Pet::Unknown));
 }
 
-/// A game may as well have retired the variant that way, and then its states must load.
 #[test]
-#[should_panic(expected = "a dragon was loaded as an unknown pet")]
-fn known_issue_a_later_releases_variant_is_taken_for_another() {
-    assert!(
-        load::<Pet>(json!({ "type": "Dragon" })).is_err(),
-        "a dragon was loaded as an unknown pet"
-    );
+fn a_later_releases_variant_is_not_taken_for_another() {
+    let refusal = load::<Pet>(json!({ "type": "Dragon" })).unwrap_err().to_string();
+    assert!(refusal.contains("Pet` would change its value at `type`"), "{refusal}");
+    assert!(refusal.contains("make its `Opaque` a `Lenient`"), "{refusal}");
 }
 
-/// An import stores the same bytes for an `f32`, and those must load.
 #[test]
-#[should_panic(expected = "an f64 was rounded")]
-fn known_issue_a_float_that_has_become_narrower_is_rounded() {
+fn a_number_loads_as_another_type_only_if_that_holds_all_of_it() {
     assert!(load::<f32>(json!(0.1)).is_err(), "an f64 was rounded");
+    assert!(load::<f64>(json!((1_u64 << 53) + 1)).is_err(), "an integer was rounded");
+    assert_eq!(*load::<Vec<f32>>(json!([0.5, 7, -7])).unwrap(), [0.5, 7.0, -7.0]);
+}
+
+#[test]
+fn two_sorts_of_nothing_do_not_become_one() {
+    let old = saved(&Opaque::new(vec![Some(None::<u8>), None]));
+    assert!(codec::load::<Opaque<Value>>(&old).is_err());
+}
+
+#[test]
+fn a_lenient_value_may_change_but_loses_no_field() {
+    let old = saved(&Opaque::new(0.1_f64));
+    let loaded = codec::load::<Lenient<f32>>(&old).unwrap();
+    assert_eq!((*loaded, saved(&loaded)), (0.1, old));
+    let refusal = codec::load::<Lenient<Purse>>(&written(&json!({ "gold": 7 }))).unwrap_err();
+    assert!(refusal.to_string().ends_with("would drop a part of its value at `gold`"), "{refusal}");
+}
+
+#[test]
+fn an_import_rounds_decimals_so_that_they_load_again_and_changes_nothing_else() {
+    let imported =
+        codec::import_whole::<Opaque<Vec<f32>>>(&written(&json!([0.1, 2, 1e30]))).unwrap();
+    assert_eq!(*codec::load::<Opaque<Vec<f32>>>(&saved(&imported)).unwrap(), [0.1, 2.0, 1e30]);
+    assert_eq!(*codec::import::<Opaque<f64>>(&written(&0.1)).unwrap(), 0.1);
+    let dragon = written(&json!({ "type": "Dragon" }));
+    assert!(codec::import::<Opaque<Pet>>(&dragon).is_err());
+    assert!(codec::import::<Lenient<Pet>>(&dragon).is_ok());
+    assert!(codec::import::<Lenient<Purse>>(&written(&json!({ "cons": 7 }))).is_err());
+}
+
+#[test]
+fn a_type_that_tidies_what_it_reads_stores_that_and_so_loads_again() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "String")]
+    struct Name(String);
+    impl From<String> for Name {
+        fn from(typed: String) -> Self {
+            Self(typed.to_lowercase())
+        }
+    }
+    let name = saved(&Opaque::new(Name("Ann".into())));
+    assert_eq!(codec::load::<Opaque<Name>>(&name).unwrap().to_inner().0, "ann");
 }

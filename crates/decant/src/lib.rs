@@ -61,7 +61,10 @@ pub use builtin::jobs::{Jobs, StartJob};
 pub use context::{Backlogged, Context, Missed};
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};
-pub use decant_data::{Blob, Data, Empty, Key, List, Local, Map, Opaque, Set, Shared, collections};
+pub use decant_data::{
+    Blob, Data, Empty, Key, Lenient, List, Local, Map, Opaque, OpaqueValue, Set, Shared,
+    collections,
+};
 #[doc = include_str!("data.md")]
 pub use decant_data_macros::game_data as data;
 pub use decant_node::Error as NodeError;

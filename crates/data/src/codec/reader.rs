@@ -571,6 +571,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
                 (Source::Game, Cow::Borrowed(raw)) => {
                     to.visit_newtype_struct(&mut Reader::new(raw, self.levels, Source::Client))
                 }
+                (Source::Operator, raw) => to.visit_byte_buf(raw.into_owned()),
                 (_, raw) => to.visit_bytes(&raw),
             };
         }
