@@ -7,7 +7,7 @@ use std::{
 
 use clap::Args;
 use decant_core::api::operator::Standing;
-use decant_credentials::{BadKey, Claims, Keys, Minter, file};
+use decant_credentials::{Claims, Minter, file, has_only_public_keys};
 use decant_wire::{Address, typed::Message};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -190,7 +190,7 @@ fn cause(error: &dyn std::error::Error) -> String {
 /// A token with these claims, if the credentials have the secret for that.
 pub(crate) fn sign(access: &Access, claims: &Claims) -> Option<String> {
     let secret = access.read(file::TOKEN_KEY).ok();
-    let secret = secret.filter(|key| Keys::secret(key).err() != Some(BadKey::PublicAsSecret))?;
+    let secret = secret.filter(|key| !has_only_public_keys(key.as_bytes()))?;
     Some(Minter::new(secret).ok()?.mint(claims))
 }
 

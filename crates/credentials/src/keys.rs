@@ -9,7 +9,7 @@ use jsonwebtoken::{
     errors::ErrorKind,
     jwk::{Jwk, PublicKeyUse},
 };
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 use x509_parser::{prelude::FromDer, public_key::RSAPublicKey};
 
@@ -19,6 +19,7 @@ use crate::BadToken;
 pub const SECRET_PREFIX: &str = "decant-secret-";
 /// How many digits follow that.
 const SECRET_DIGITS: usize = 64;
+const PEM_BEGIN: &str = "-----BEGIN";
 /// The last line of a file with several keys, without which a cut between two of them wouldn't show.
 pub const END_MARK: &str = "# end";
 /// A shorter secret could be guessed from any one token.
@@ -71,27 +72,26 @@ pub(crate) struct Key {
 }
 
 impl Keys {
-    /// Reads PEM public keys, a JWK, a JWKS, or secrets of `decant credentials`, one on each line.
-    /// An [`END_MARK`] may follow.
+    /// Reads public keys as PEM, JWK or JWKS, and secrets of `decant credentials`, in any order. An
+    /// [`END_MARK`] may follow.
     pub fn parse(file: impl AsRef<[u8]>) -> Result<Self, BadKey> {
         let text = String::from_utf8_lossy(file.as_ref());
-        let text = text.trim_start_matches('\u{feff}').trim();
-        let text = text.strip_suffix(END_MARK).unwrap_or(text).trim_end();
         if text.contains("PRIVATE KEY-----") {
-            Err(BadKey::Private)
-        } else if text.contains("-----BEGIN") {
-            let starts = text.match_indices("-----BEGIN").map(|(start, _)| start);
-            starts.map(|start| pem_key(&text[start..])).collect::<Result<_, _>>().map(Self)
-        } else if text.starts_with('{') {
-            Self::from_jwks(text.as_bytes())
-        } else if text.contains(SECRET_PREFIX) {
-            let secrets = own_secrets(text)?.into_iter().map(|it| secret_key(it.as_bytes()));
-            secrets.collect::<Result<_, _>>().map(Self)
-        } else if looks_public(file.as_ref()) {
-            Err(BadKey::PublicAsSecret)
-        } else {
-            Err(BadKey::Unknown)
+            return Err(BadKey::Private);
         }
+        let entries = entries(&text).map_err(|why| match why {
+            BadKey::Unknown if looks_public(file.as_ref()) => BadKey::PublicAsSecret,
+            why => why,
+        })?;
+        let mut keys = Vec::new();
+        for entry in entries {
+            match entry {
+                Entry::Secret(secret) => keys.push(secret_key(secret.as_bytes())?),
+                Entry::Pem(block) => keys.push(pem_key(block)?),
+                Entry::Json(json) => keys.extend(Self::from_jwks(json.as_bytes())?.0),
+            }
+        }
+        Ok(Self(keys))
     }
 
     /// Takes the whole file for one HS256 secret, but for white space around it.
@@ -196,34 +196,73 @@ impl Key {
     }
 }
 
-/// The secrets of `decant credentials` in a text that has nothing else but comments. There is at
-/// least one. Their length keeps them apart, since `cat` joins files that end in no line feed.
-pub(crate) fn own_secrets(text: &str) -> Result<Vec<&str>, BadKey> {
-    let mut secrets = Vec::new();
-    for line in text.split(['\n', '\r']) {
-        let mut rest = line;
-        loop {
-            rest = rest.trim_start().trim_start_matches('\u{feff}');
-            let after_mark = rest.strip_prefix(END_MARK);
-            rest = after_mark.filter(|it| it.starts_with(SECRET_PREFIX)).unwrap_or(rest);
-            if rest.is_empty() || rest.starts_with('#') {
-                break;
-            }
-            let is_first = secrets.is_empty();
-            let digits = rest.strip_prefix(SECRET_PREFIX);
-            let digits =
-                digits.ok_or(if is_first { BadKey::Unknown } else { BadKey::CutSecret })?;
+/// A key in a file, or a set of them.
+enum Entry<'a> {
+    Secret(&'a str),
+    Pem(&'a str),
+    Json(&'a str),
+}
+
+/// All that a file holds beside its comments, which is at least one entry. Each shows its own end, since `cat`
+/// joins files that end in no line feed.
+fn entries(text: &str) -> Result<Vec<Entry<'_>>, BadKey> {
+    let begins_entry =
+        |it: &str| [SECRET_PREFIX, PEM_BEGIN, "{"].iter().any(|at| it.starts_with(at));
+    let (mut entries, mut rest, has_pem) = (Vec::new(), text, text.contains(PEM_BEGIN));
+    loop {
+        rest = rest.trim_start_matches(|it: char| it.is_whitespace() || it == '\u{feff}');
+        rest = rest.strip_prefix(END_MARK).filter(|it| begins_entry(it)).unwrap_or(rest);
+        let Some(line) = rest.split(['\n', '\r']).next().filter(|it| !it.is_empty()) else {
+            return if entries.is_empty() { Err(BadKey::Unknown) } else { Ok(entries) };
+        };
+        let entry = if let Some(digits) = rest.strip_prefix(SECRET_PREFIX) {
             // Part of a secret would be a good key too, but another.
             let digits = digits.get(..SECRET_DIGITS).ok_or(BadKey::CutSecret)?;
             if !digits.bytes().all(|it| it.is_ascii_hexdigit()) {
                 return Err(BadKey::CutSecret);
             }
-            let (secret, after) = rest.split_at(SECRET_PREFIX.len() + SECRET_DIGITS);
-            secrets.push(secret);
-            rest = after;
-        }
+            Entry::Secret(&rest[..SECRET_PREFIX.len() + SECRET_DIGITS])
+        } else if rest.starts_with(PEM_BEGIN) {
+            // Each of a block's two lines of dashes has two runs of them.
+            let (last, dashes) = rest.match_indices("-----").nth(3).ok_or(BadKey::NoPublicKey)?;
+            Entry::Pem(&rest[..last + dashes.len()])
+        } else if rest.starts_with('{') {
+            let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();
+            let lines_before = text[..text.len() - rest.len()].matches('\n').count();
+            let value = values.next().transpose();
+            value.map_err(|why| BadKey::Json { line: lines_before + why.line() })?;
+            Entry::Json(&rest[..values.byte_offset()])
+        } else if let Some(block) = line.find(PEM_BEGIN) {
+            rest = &rest[block..];
+            continue;
+        } else {
+            let is_after_secret = matches!(entries.last(), Some(Entry::Secret(_)));
+            // Tools write explanations around PEM blocks.
+            let is_explanation =
+                has_pem && !line.contains(SECRET_PREFIX) && !line.contains("\"kty\"");
+            let joins_secret = is_after_secret
+                && text[..text.len() - rest.len()].ends_with(|it: char| it.is_ascii_hexdigit());
+            if !line.starts_with('#') && (!is_explanation || joins_secret) {
+                return Err(if is_after_secret { BadKey::CutSecret } else { BadKey::Unknown });
+            }
+            rest = &rest[line.len()..];
+            continue;
+        };
+        let (Entry::Secret(read) | Entry::Pem(read) | Entry::Json(read)) = entry;
+        rest = &rest[read.len()..];
+        entries.push(entry);
     }
-    if secrets.is_empty() { Err(BadKey::Unknown) } else { Ok(secrets) }
+}
+
+/// The first secret of `decant credentials` in a file of keys.
+pub(crate) fn first_secret(file: &[u8]) -> Option<&str> {
+    let entries = entries(str::from_utf8(file).ok()?).ok()?;
+    entries.into_iter().find_map(|it| if let Entry::Secret(it) = it { Some(it) } else { None })
+}
+
+/// Whether a file of keys has only public ones, with which nobody can sign.
+pub fn has_only_public_keys(file: &[u8]) -> bool {
+    first_secret(file).is_none() && looks_public(file)
 }
 
 /// The part of a key that is the same in every form in which the key can be written.
@@ -252,7 +291,6 @@ pub(crate) fn install_provider() {
     _ = jsonwebtoken::crypto::aws_lc::DEFAULT_PROVIDER.install_default();
 }
 
-/// Reads the first block of the text.
 fn pem_key(text: &str) -> Result<Key, BadKey> {
     let pem = text.as_bytes();
     let key = (DecodingKey::from_ed_pem(pem))
@@ -277,15 +315,8 @@ fn secret_key(secret: &[u8]) -> Result<Key, BadKey> {
 /// Whether this is a public key, or the address of one, in any usual form.
 fn looks_public(file: &[u8]) -> bool {
     // PEM, SSH and XML; a JWK; and an address.
-    const MARKS: [&str; 7] = [
-        "-----BEGIN",
-        "- BEGIN SSH2",
-        "ssh-rsa ",
-        "ssh-ed25519 ",
-        "<RSAKeyValue>",
-        "\"kty\"",
-        "://",
-    ];
+    const MARKS: [&str; 7] =
+        [PEM_BEGIN, "- BEGIN SSH2", "ssh-rsa ", "ssh-ed25519 ", "<RSAKeyValue>", "\"kty\"", "://"];
     // DER in base64, as Keycloak shows it: RSA and certificates, P-256, P-384 and Ed25519.
     const STARTS: [&str; 6] = ["MII", "MIGf", "MFkw", "MHYw", "MCow", "ecdsa-sha2-"];
     let text = String::from_utf8_lossy(file.trim_ascii());

@@ -9,7 +9,7 @@ mod token;
 mod validity;
 
 pub use folder::{Credentials, CredentialsError, PEER_NAME, file};
-pub use keys::{BadKey, END_MARK, Keys, SECRET_PREFIX};
+pub use keys::{BadKey, END_MARK, Keys, SECRET_PREFIX, has_only_public_keys};
 pub use oidc::{BadPattern, Pattern, Provider, Rule};
 pub use revoked::{BadLine, Revoked};
 pub use text::{read_file, read_text};

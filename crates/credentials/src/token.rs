@@ -74,10 +74,7 @@ impl Minter {
     /// several secrets of `decant credentials`, the first signs.
     pub fn new(secret: impl AsRef<[u8]>) -> Result<Self, BadKey> {
         let file = secret.as_ref();
-        let secret = match str::from_utf8(file).map(crate::keys::own_secrets) {
-            Ok(Ok(secrets)) => secrets[0].as_bytes(),
-            _ => file.trim_ascii(),
-        };
+        let secret = crate::keys::first_secret(file).map_or(file.trim_ascii(), str::as_bytes);
         EncodingKey::from_secret(secret).map(Self).map_err(|_| BadKey::ShortSecret)
     }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use decant_credentials::{BadKey, Claims, Credentials, Keys, Minter, file};
+use decant_credentials::{Claims, Credentials, Minter, file, has_only_public_keys};
 use serde_json::json;
 
 use crate::{
@@ -52,7 +52,7 @@ pub(crate) struct Token {
 impl Token {
     pub(crate) fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
         let secret = access.read(file::TOKEN_KEY)?;
-        if Keys::secret(&secret).err() == Some(BadKey::PublicAsSecret) {
+        if has_only_public_keys(secret.as_bytes()) {
             let why =
                 "this cluster checks tokens by a public key, so only its holder can sign them";
             return Err(Kind::Usage.because(why));

@@ -1,7 +1,7 @@
 //! Files as people really save and type them mean the same as clean ones, or are refused.
 
 use decant_credentials::{
-    BadKey, BadLine, Credentials, Keys, Minter, Revoked, read_file, read_text,
+    BadKey, BadLine, Credentials, Keys, Minter, Revoked, has_only_public_keys, read_file, read_text,
 };
 
 const KEY: &str = "0123456789abcdef";
@@ -77,6 +77,28 @@ fn appended_secrets_stay_apart_and_the_first_signs() {
             Minter::new(&file).unwrap().mint(&claims),
             Minter::new(&old).unwrap().mint(&claims)
         );
+    }
+}
+
+#[test]
+fn keys_of_all_sorts_share_a_file_and_the_first_secret_signs() {
+    let pem = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap().public_key_pem();
+    let jwk = r#"{"kty": "OKP", "crv": "Ed25519",
+        "x": "11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}"#;
+    let (secret, claims) = (secret(), crate::claims());
+    let [secret, pem, jwk] = [&secret, pem.trim(), jwk];
+    for keys in [[secret, pem, jwk], [pem, jwk, secret], [jwk, pem, secret], [pem, secret, jwk]] {
+        for gap in ["\n", "", "\r\n\r\n", "\n# end\n", "\n# end", " # see https://example.com\n"] {
+            let file = keys.join(gap) + "\n# end\n";
+            assert_eq!(names(&file), Ok(keys.map(|it| names(it).unwrap()).concat()), "{file}");
+            let sign = |file| Minter::new(file).unwrap().mint(&claims);
+            assert!(!has_only_public_keys(file.as_bytes()) && sign(&*file) == sign(secret));
+        }
+    }
+    assert!(has_only_public_keys(format!("{pem}\n{jwk}").as_bytes()));
+    assert_eq!(names(&format!("subject=CN = login\n{pem}")), names(pem));
+    for spoiled in [&secret[..40], &format!("\"{secret}\""), &format!("{secret}0"), &jwk[1..]] {
+        assert!(names(&format!("{spoiled}\n{pem}")).is_err(), "{spoiled}");
     }
 }
 

@@ -149,6 +149,13 @@ impl Secrets {
         Ok(self)
     }
 
+    /// Goes on distrusting these keys too.
+    pub(crate) fn also_revoking(mut self, earlier: &[KeyName]) -> Self {
+        self.revoked_keys.retain(|key| !earlier.contains(key));
+        self.revoked_keys.splice(..0, earlier.iter().cloned());
+        self
+    }
+
     pub(crate) fn revoked_keys(&self) -> &[KeyName] {
         &self.revoked_keys
     }
@@ -323,13 +330,16 @@ fn check_whole(key: &str, new: &[u8], old: &[u8]) -> Result<(), ConfigError> {
     Ok(())
 }
 
-/// A list of keys that is cut between two of them looks like a rotation, unless its end is marked. JSON
-/// shows its end by itself.
+/// A list of keys that is cut between two of them looks like a rotation, unless its end is marked. A file
+/// of nothing but JSON shows its end by itself.
 fn check_end(new: &[u8], old: Option<&[u8]>) -> Result<(), ConfigError> {
     let is_marked = |file: &[u8]| file.trim_ascii_end().ends_with(END_MARK.as_bytes());
     let text = String::from_utf8_lossy(new);
     let keys = text.matches(SECRET_PREFIX).count() + text.matches("-----BEGIN").count();
-    if !is_marked(new) && (keys > 1 || (keys == 1 && old.is_some_and(is_marked))) {
+    let has_json = text.contains("\"kty\"");
+    if !is_marked(new)
+        && (keys + usize::from(has_json) > 1 || (keys == 1 && old.is_some_and(is_marked)))
+    {
         let why =
             format!("the file may be cut short; if it is whole, end it in the line `{END_MARK}`");
         return Err(bad("token_key", why));

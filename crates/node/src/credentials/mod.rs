@@ -6,6 +6,7 @@
 mod expiry;
 mod files;
 mod providers;
+mod revocations;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use decant_core::driver::Event;
 use decant_credentials::Verifier;
 use tokio::sync::{Notify, oneshot};
 
+pub(crate) use self::revocations::load_secrets;
 use self::{files::Reload, providers::Fetcher};
 use crate::{
     clients::{Commands, Logins},
@@ -50,6 +52,9 @@ impl Upkeep {
                 findings.clone(),
             ));
         }
+        let kept =
+            revocations::keep(config.data_dir.clone(), secrets.subscribe(), findings.clone());
+        runtime.spawn(kept);
         let (admin, settings) = (services.admin.clone(), config.clone());
         runtime.spawn(Reload { config: settings, secrets, inbox, clients, admin, findings }.run());
         let providers = config.oidc.iter().map(|it| (it.provider(), None)).collect();

@@ -313,3 +313,32 @@ fn a_node_starts_with_marked_files_and_with_a_certificate_and_its_key_in_one() -
     log_in(&cluster, "n1", &player_token(&cluster, "ada"))?;
     Ok(())
 }
+
+#[test]
+fn a_restart_trusts_no_key_again_whose_revocation_was_lost_by_a_slip() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let (token, path) =
+        (player_token(&cluster, "ada"), cluster.credentials_dir().join(file::REVOKED_KEYS));
+    let is_revoked = || is_refused(log_in(&cluster, "n1", &token), Code::Denied, "not signed");
+    install(&cluster, &[(file::REVOKED_KEYS, &key_name(cluster.credentials())?)])?;
+    eventually(is_revoked)?;
+    fs::remove_file(path)?;
+    is_warned_of(&cluster, "revoked_keys: the file is empty or gone")?;
+
+    cluster.kill("n1")?;
+    cluster.restart("n1")?;
+    cluster.wait_settled()?;
+    is_revoked()?;
+    is_warned_of(&cluster, "revoked_keys: the file is empty or gone")
+}
+
+#[test]
+fn a_public_key_that_is_added_below_a_secret_ends_no_session() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let mut early = RawClient::joined(&cluster, "n1", "counter/1");
+    let public = rcgen::KeyPair::generate()?.public_key_pem();
+    let both = key_file(&[&cluster.credentials().token_key, &public]);
+    install(&cluster, &[(file::TOKEN_KEY, &both)])?;
+    log_in(&cluster, "n1", &player_token(&cluster, "ada"))?;
+    check!(early.ask("add")? == 1, "the session has ended")
+}
