@@ -25,6 +25,8 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [Fair overload](fair-overload.md): why some rooms starved, and putting players before background work.
 - [Safe defaults](safe-defaults.md): files of credentials as people type them, zones, and drains that last.
+- [Settings and keys as they are typed](settings-as-typed.md): one check of all texts, revocations that outlast a restart, and figures that were wrong.
+- [Loading every value](loading-every-value.md): why an `Opaque` must write back all that it has read, and `Lenient`.
 - [Effects in moves](effects-in-moves.md): letting an effect finish at the node that its actor has left.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*

@@ -86,6 +86,10 @@ pub(crate) mod settings {
     pub(crate) const LONGEST_NOTICE_MS: u64 = 60_000;
     /// A name is no longer than a label in DNS.
     pub(crate) const MAX_NAME_BYTES: usize = 63;
+    /// A smaller number was meant as megabytes or kilobytes. No node runs in so little.
+    pub(crate) const LEAST_MEMORY_BYTES: u64 = 32 << 20;
+    /// A log that stops at fewer bytes runs hardly any turn between two checkpoints.
+    pub(crate) const LEAST_LOG_LIMIT_BYTES: u64 = 1 << 20;
     /// Some providers take two minutes to move an address.
     pub(crate) const HOOK_TIMEOUT: Duration = secs(180);
     /// With less, a commit can take longer than the lease that it renews, and no turn ever runs.

@@ -1,8 +1,10 @@
 //! Checks the rules of the configuration that the types of its keys can't express.
 
+use url::Url;
+
 use super::{Config, ConfigError, Directory, Oidc};
 use crate::tuning::clients::LEAST_RETENTION_BYTES;
-use crate::tuning::settings::MAX_NAME_BYTES;
+use crate::tuning::settings::{LEAST_LOG_LIMIT_BYTES, LEAST_MEMORY_BYTES, MAX_NAME_BYTES};
 
 pub(super) fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
     if holds { Ok(()) } else { Err(ConfigError::key(key, problem)) }
@@ -10,7 +12,17 @@ pub(super) fn require(holds: bool, key: &str, problem: &str) -> Result<(), Confi
 
 pub(super) fn check_url(key: &str, url: &str) -> Result<(), ConfigError> {
     let websocket = url.starts_with("wss://") || url.starts_with("ws://");
-    require(websocket, key, "it must start with wss:// or ws://")
+    require(websocket, key, "it must start with wss:// or ws://")?;
+    parse_url(key, url).map(drop)
+}
+
+/// Reads a URL that logs, operators or clients get to see.
+fn parse_url(key: &str, url: &str) -> Result<Url, ConfigError> {
+    let url =
+        Url::parse(url).map_err(|why| ConfigError::key(key, format!("it is no URL: {why}")))?;
+    let is_bare = url.username().is_empty() && url.password().is_none();
+    require(is_bare, key, "a user or a password in a URL would be shown, and not used; remove it")?;
+    Ok(url)
 }
 
 pub(super) fn check_names(name: &str, cluster: &str) -> Result<(), ConfigError> {
@@ -26,7 +38,10 @@ pub(super) fn check_names(name: &str, cluster: &str) -> Result<(), ConfigError> 
 impl Config {
     pub(super) fn check(&self) -> Result<(), ConfigError> {
         check_names(&self.name, &self.cluster)?;
+        let is_plain = self.zone.as_ref().is_none_or(|zone| zone.is_ascii());
+        require(is_plain, "zone", "use only ASCII, or two zones could look alike")?;
         self.check_addresses()?;
+        self.backups.iter().try_for_each(|backups| backups.check_for_backups())?;
         let alone = self.balancer.is_none() || self.doors.is_none();
         require(alone, "balancer", "sockets can't move behind a balancer, so leave [doors] out")?;
         if let Some(front) = &self.front {
@@ -67,9 +82,25 @@ impl Config {
             ("limits.stuck_turn_ms", self.limits.stuck_turn_ms > 0),
             ("protocol.bulk_bytes_per_second", protocol.bulk_bytes_per_second > 0),
             ("protocol.log_trim_bytes", protocol.log_trim_bytes > 0),
+            ("protocol.commit_interval_us", !protocol.commit_interval.is_zero()),
+            ("protocol.letter_backlog_bytes", protocol.letter_backlog_bytes > 0),
+            ("protocol.parked_letter_bytes", protocol.parked_letter_bytes > 0),
+            ("protocol.parked_letter_timeout_ms", !protocol.parked_letter_timeout.is_zero()),
+            ("protocol.sleep_after_ms", !protocol.sleep_after.is_zero()),
+            ("protocol.max_idle_bytes", protocol.max_idle_bytes > 0),
+            ("protocol.checkpoint_interval_ms", !protocol.checkpoint_interval.is_zero()),
+            ("protocol.garbage_interval_ms", !protocol.garbage_interval.is_zero()),
         ];
         for (key, holds) in positive {
-            require(holds, key, "it must be above 0")?;
+            require(holds, key, "it must be above 0; for no limit, give a large number")?;
+        }
+        let sizes = [
+            ("memory_bytes", self.memory_bytes.map(u64::from), LEAST_MEMORY_BYTES),
+            ("protocol.log_limit_bytes", Some(protocol.log_limit_bytes), LEAST_LOG_LIMIT_BYTES),
+        ];
+        for (key, bytes, least) in sizes {
+            let problem = format!("it counts bytes, and must be at least {least}");
+            require(bytes.is_none_or(|it| it >= least), key, &problem)?;
         }
         let has_room = protocol.retention_bytes >= LEAST_RETENTION_BYTES;
         let problem =
@@ -100,6 +131,11 @@ impl Directory {
         }
         let scheme = if tls { "https://" } else { "http://" };
         let urls = self.etcd.iter().all(|url| url.starts_with(scheme));
-        require(urls, "directory.etcd", "use https:// URLs with directory.ca, else http:// URLs")
+        require(urls, "directory.etcd", "use https:// URLs with directory.ca, else http:// URLs")?;
+        self.etcd.iter().try_for_each(|url| {
+            let url = parse_url("directory.etcd", url)?;
+            let is_bare = url.path() == "/" && url.query().is_none() && url.fragment().is_none();
+            require(is_bare, "directory.etcd", "give each member a URL of its own, with no path")
+        })
     }
 }

@@ -13,6 +13,7 @@ mod protocol;
 mod relations;
 mod secrets;
 mod snapshots;
+mod texts;
 mod traces;
 
 use std::{
@@ -293,11 +294,12 @@ fn read(path: &Path) -> Result<String, ConfigError> {
 
 fn from_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
     // The parser's own errors quote the line, which may hold a secret.
-    let document = toml::Deserializer::parse(text).map_err(|why| {
+    let table: toml::Table = toml::from_str(text).map_err(|why| {
         let before = why.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
         ConfigError::Syntax(before.matches('\n').count() + 1, why.message().to_owned())
     })?;
-    serde_path_to_error::deserialize(document)
+    texts::check_all(&table, "")?;
+    serde_path_to_error::deserialize(table)
         .map_err(|why| blame(&why.path().to_string(), why.inner().message()))
 }
 

@@ -43,6 +43,11 @@ impl Snapshots {
         self.complete(options)
     }
 
+    pub(super) fn check_for_backups(&self) -> Result<(), ConfigError> {
+        let problem = "leave it out, since each backup's command names its URL";
+        super::check::require(self.url.is_none(), "backups.url", problem)
+    }
+
     /// The place at another URL, reached in the same way.
     pub(crate) fn options_at(&self, url: &str) -> Result<Options, String> {
         let options = Options::from_url(url).map_err(|why| why.to_string())?;

@@ -125,6 +125,46 @@ fn times_under_which_a_promise_cannot_hold_are_refused() {
 }
 
 #[test]
+fn a_setting_that_would_be_misread_is_refused() {
+    let etcd = |url| format!("directory = {{ etcd = ['{url}'] }}");
+    let cases = [
+        ("zone = 'eu-1a '", "zone: it begins or ends with white space"),
+        ("zone = 'eu\u{200b}-1a'", "zone: it has an invisible character"),
+        ("zone = 'eu–1a'", "zone: use only ASCII"),
+        ("zone = '\"eu-1a\"'", "zone: it has a second pair of quotes"),
+        ("zone = ''", "zone: it is empty"),
+        ("zone = '{{ zone }}'", "zone: `~`, variables"),
+        ("data_dir = '~/decant'", "data_dir: `~`, variables"),
+        ("data_dir = '${STATE_DIRECTORY}'", "data_dir: `~`, variables"),
+        ("data_dir = '/srv/$USER'", "data_dir: `~`, variables"),
+        ("data_dir = '%S/decant'", "data_dir: `~`, variables"),
+        ("snapshots = { url = 's3://bucket/$(CLUSTER)' }", "snapshots.url: `~`, variables"),
+        ("backups = { url = 's3://bucket/backups' }", "backups.url: leave it out"),
+        ("memory_bytes = 2048", "memory_bytes: it counts bytes"),
+        ("protocol = { log_limit_bytes = 0 }", "protocol.log_limit_bytes: it counts bytes"),
+        ("protocol = { sleep_after_ms = 0 }", "protocol.sleep_after_ms: it must be above 0"),
+        ("balancer = { url = 'wss://ann:sesame@example.com/' }", "balancer.url: a user or"),
+        (&etcd("http://root:sesame@a:2379"), "directory.etcd: a user or a password"),
+        (&etcd("http://a:2379,http://b:2379"), "directory.etcd: it is no URL"),
+        (&etcd("http://a:2379/decant"), "directory.etcd: give each member"),
+        (&etcd("http://a:2379 "), "directory.etcd[0]: it begins or ends"),
+    ];
+    let parse = |setting: &str| {
+        let mut table: toml::Table = GOOD.parse().unwrap();
+        table.extend(setting.parse::<toml::Table>().unwrap());
+        Config::parse(&table.to_string(), Path::new("/"))
+    };
+    for (setting, expected) in cases {
+        let said = parse(setting).expect_err(setting).to_string();
+        assert!(said.contains(expected) && !said.contains("sesame"), "{setting} gave: {said}");
+    }
+    let hook = "hook = ['sh', '-c', 'announce \"$ADDRESS\" ']";
+    parse(&format!("doors = {{ interface = 'eth0', port = 1, addresses = ['10.0.8.1'], {hook} }}"))
+        .unwrap();
+    parse("data_dir = '/srv/my game~2/données'").unwrap();
+}
+
+#[test]
 fn a_secret_written_in_place_of_its_path_is_not_repeated() {
     let folder = tempfile::tempdir().unwrap();
     for line in ["credentials.token_key = \"sesame\"", "credentials.token_key = sesame!"] {
