@@ -53,6 +53,7 @@ pub fn forward(config: &ForwarderConfig) -> Result<(), Error> {
     let _logs = logging::start(&config.log);
     let (runtime, _stop) = spawn_runtime("services")?;
     let _context = runtime.enter();
+    crate::shutdown::outlast_hangups()?;
     let (signals, (orders, stop)) = (Signals::new()?, watch::channel(Stop::No));
     runtime.spawn(obey(signals, Duration::from_millis(config.stop_within_ms.get()), orders));
     let (status, statuses) = watch::channel(ForwarderStatus::default());

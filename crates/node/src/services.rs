@@ -147,6 +147,10 @@ impl Services {
             };
             let after_watchdog = leave.clone();
             tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });
+            // A node of `--dev` ends with its terminal.
+            if mode == Mode::Cluster {
+                crate::shutdown::outlast_hangups()?;
+            }
             let (signals, health) = (Signals::new()?, health.clone());
             let stop_within = Duration::from_millis(config.stop_within_ms.get());
             tokio::spawn(obey_signals(

@@ -33,6 +33,15 @@ fn sigterm_drains_and_then_exits() {
 }
 
 #[test]
+fn sighup_neither_ends_nor_drains_a_node() {
+    let cluster = start(1, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", "counter/1");
+    kill_process(Pid::from_raw(cluster.pid("n1").unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    (1..=20).for_each(|count| assert_eq!(player.ask("add"), Ok(count)));
+    assert!(cluster.status("n1").unwrap().drain.is_none());
+}
+
+#[test]
 fn a_node_that_cannot_drain_says_why_and_serves_on_until_a_second_signal() {
     let cluster = start(3, &[]);
     let mut player = RawClient::joined(&cluster, "n1", "counter/1");
