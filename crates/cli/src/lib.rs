@@ -7,6 +7,7 @@ mod cluster;
 mod commands;
 mod door;
 mod failure;
+mod json_records;
 
 use std::process::ExitCode;
 

@@ -24,6 +24,7 @@ use super::{actor::still_in_quarantine, export::read_backup};
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind},
+    json_records::records,
     output::{Output, count},
 };
 
@@ -35,7 +36,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub(crate) struct Import {
-    /// Lines as `decant export` writes them. Without a file, they are read from standard input
+    /// Lines as `decant export` writes them, or a JSON array of those. Without a file, they are read from standard input
     file: Option<PathBuf>,
     /// Reset an actor that exists, and give it the line's state. By default it is left alone
     #[arg(long)]
@@ -153,7 +154,11 @@ impl<'a> Importer<'a> {
 
     async fn read(&mut self, text: impl BufRead) -> Result<(), Failure> {
         let (mut batch, mut bytes, mut seen) = (Vec::new(), 0, HashSet::new());
-        for (line, number) in text.split(b'\n').zip(1..) {
+        let (records, are_lines) = records(text).map_err(|why| Kind::Usage.because(why))?;
+        if !are_lines {
+            note!("This isn't JSON Lines, so each actor counts as one line.");
+        }
+        for (line, number) in records.zip(1..) {
             let line = line.map_err(|why| Kind::Usage.because(format!("line {number}: {why}")))?;
             match serde_json::from_slice::<Dump>(&line) {
                 Err(_) if line.trim_ascii().is_empty() => {}
