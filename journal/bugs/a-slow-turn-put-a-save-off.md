@@ -16,6 +16,12 @@ Logging the copy as an ordinary save needs a race with the worker, whose patch w
 
 **The cost.** One whole state in the log for each such turn, ten times a second for a node at most, and an entry of format 13.
 
-**What is left.** A fallback comes up to 350 ms after the slow turn began. There is none for a state of over 8 MiB, or while the log is short of room.
-`known_issue_a_crash_during_a_slow_turn_takes_back_no_more_of_a_large_state` shows that. Without the limit, a node whose visits are all late would log a whole large state ten times a second, ahead of every other actor's commits.
-The fix is a fallback that is a patch. For that the host needs a frozen copy of the last logged state too, which each save of every real-time actor would pay for, and a new format. It wasn't built.
+**What was left.** There was no fallback for a state of over 8 MiB, or while a disk was short of room, so a crash could take back seconds. Without the limit, a node whose visits are all late
+would log a whole large state ten times a second, ahead of every other actor's commits. A fallback that is a patch would need a frozen copy of the last logged state, which each save of every real-time actor would pay for.
+
+**The second fix** turns the rule around: an actor runs ahead only while a fallback could save it. A larger state answers after its save. A short disk has all of the node's actors catch up, by the switch
+that a stopping replica uses. That also saves the turns of an actor that the full log blocks, which had no visit in which to save them. A fallback now has room for two bursts, so that the largest state fits beside
+others' turns, and it may use a disk's reserve as a save does. The stories are `a_state_that_is_too_large_for_a_fallback_shows_only_what_is_saved` and `a_crash_takes_back_nothing_that_was_shown_before_a_short_disk_stopped_the_turns`.
+
+**What is left.** A fallback comes up to 350 ms after the slow turn began. A state's size is known only from its last save, so one that grows by over 8 MiB between two saves has none.
+The size also counts the patches since the last snapshot, so a state of 3 MiB that is rewritten all the time sometimes waits for its saves.

@@ -466,6 +466,7 @@ fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
         followed: Rope::default(),
         unsaved: None,
         may_run_ahead: false,
+        fallback_bytes: usize::MAX,
         may_draft: false,
         mail: Vec::new(),
         terms: super::Terms {

@@ -25,7 +25,8 @@ impl Host {
         Some(())
     }
 
-    /// Drops it if its visit has ended since, or if the log has no room to spare.
+    /// Drops it if its visit has ended since, or if the log has no room. Like the save that it stands for, it may
+    /// use a disk's reserve. It has room for a state of one burst, beside one burst of others' turns.
     pub(crate) fn log_fallback(
         &mut self,
         cx: &Context,
@@ -34,7 +35,7 @@ impl Host {
         entries: &[Bytes],
     ) {
         let bytes = log.uncommitted_bytes() + entries.iter().map(Bytes::len).sum::<usize>();
-        let has_room = bytes <= cx.config.burst_bytes() && !log.lacks_disk_room(cx);
+        let has_room = bytes <= 2 * cx.config.burst_bytes() && !log.has_exhausted_a_disk();
         if let Some(id) = self.scheduler.actor_of(visit).filter(|_| has_room) {
             entries.iter().for_each(|entry| self.write_whole(log, id, entry));
         }

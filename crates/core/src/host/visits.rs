@@ -92,6 +92,7 @@ impl Host {
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
             may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open))
                 && !self.saves_all,
+            fallback_bytes: cx.config.burst_bytes(),
             actor: slot.actor.take(),
             image: None,
             image_bytes: slot.image.bytes(),

@@ -188,13 +188,18 @@ impl Log {
         replicas.filter(|replica| self.short_of_room.contains_key(replica)).copied()
     }
 
+    /// Whether a replica's disk is short of room, so that the log may soon take no more.
+    pub(crate) fn has_a_short_disk(&self) -> bool {
+        self.short_replicas().next().is_some()
+    }
+
     /// Whether it must be trimmed before it grows, because a replica's disk is short of room. A log
     /// that is small goes on, so a disk that other logs have filled stops nobody for good.
     pub(crate) fn lacks_disk_room(&self, cx: &Context) -> bool {
         let sent = self.older_bytes + self.segment.as_ref().map_or(0, |segment| segment.bytes);
         let kept = if self.is_freed_in_place() { self.untrimmable_bytes() } else { sent };
         let size = kept + self.open.len() as u64;
-        self.short_replicas().next().is_some() && size > cx.config.small_log_bytes()
+        self.has_a_short_disk() && size > cx.config.small_log_bytes()
     }
 
     /// Whether even the reserve for turns that have begun is used up.

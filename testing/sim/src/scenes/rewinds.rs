@@ -813,9 +813,53 @@ fn a_crash_during_a_slow_turn_takes_back_nothing_that_was_shown_long_before() {
 }
 
 #[test]
-#[should_panic(expected = "two messages took 4 turns")]
-fn known_issue_a_crash_during_a_slow_turn_takes_back_no_more_of_a_large_state() {
-    take_a_slow_turn(9 << 20, true);
+fn a_state_that_is_too_large_for_a_fallback_shows_only_what_is_saved() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.ask(seat, Deed::Resize(9 << 20))?;
+        world.run_for(SECOND / 2)?;
+        world.ask(seat, Deed::Nothing)?;
+        let before = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. }));
+        let answers = world.answers(seat);
+        world.send_from(seat, Deed::Push)?;
+        world.until("the answer", |world| world.answers(seat) > answers)?;
+        world.machines[HOME].next_turn_takes = Some(2 * SECOND);
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        world.power_off(HOME)?;
+        world.until_acknowledged(seat)?;
+        let ran = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. })) - before;
+        ensure!(ran == 3, Rewinds, "two messages took {ran} turns");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_crash_takes_back_nothing_that_was_shown_before_a_short_disk_stopped_the_turns() {
+    let short_logs = |it: &mut Plan| {
+        plan(it);
+        it.config.log_trim_bytes = 128 << 10;
+    };
+    tell_with(short_logs, |world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.place(WALLET, HOME)?;
+        let other = world.sit(WALLET)?;
+        world.machines.iter_mut().for_each(|it| it.disk.capacity = Some(600_000));
+        world.objects.down_until = u64::MAX;
+        for _ in 0..100 {
+            world.send_from(seat, Deed::Nothing)?;
+            world.send_from(other, Deed::Resize(9000))?;
+            world.run_for(30 * MILLISECOND)?;
+        }
+        world.await_problem(HOME, "is nearly full of logs")?;
+        world.run_for(SECOND)?;
+        world.power_off(HOME)?;
+        world.machines.iter_mut().for_each(|it| it.disk.capacity = None);
+        world.objects.down_until = 0;
+        world.until_acknowledged(seat)?;
+        ensure!(world.rewinds(seat) == 0, Rewinds, "it ran ahead of a log without room");
+        Ok(())
+    });
 }
 
 #[test]

@@ -45,6 +45,9 @@ pub(crate) struct Visit {
     pub(crate) unsaved: Option<UnsavedTurns>,
     /// Whether a real-time actor may leave turns unsaved.
     pub(crate) may_run_ahead: bool,
+    /// The largest state for which the host can log a fallback. An actor with a larger one leaves no turn
+    /// unsaved, since a slow turn would put its save off.
+    pub(crate) fallback_bytes: usize,
     /// Whether another thread may write a large snapshot.
     pub(crate) may_draft: bool,
     pub(crate) mail: Vec<Envelope>,
@@ -303,6 +306,7 @@ impl Visit {
             && !needs_all_logged
             && !is_idle
             && !is_careful
+            && actor.state.most_bytes <= self.fallback_bytes
             && !actor.runtime.is_parking_full(setup)
             && !setup.is_wary_of(actor.address());
         if actor.unsaved.is_some() && !may_run_ahead {
