@@ -126,7 +126,7 @@ pub struct Part {
     pub bytes: u64,
     /// The [`checksum`] of each, by its number.
     pub checksums: Vec<u64>,
-    /// How many actors are in them.
+    /// How many actors are in them, without the ended ones.
     pub actors: u64,
     /// Some of the actors whose entries could not be applied, each with the reason. They are
     /// kept as they were, and will be halted after a restore too.

@@ -414,7 +414,7 @@ pub struct DrainStatus {
     pub safe: bool,
     /// Since the order, until now or until it was safe.
     pub elapsed_ms: u64,
-    /// Actors at the order, with the tombstones, which move too.
+    /// Actors at the order, without the ended ones.
     pub actors_at_start: u64,
     /// Actors still here.
     pub actors_left: u64,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::batches::{Batch, Batches};
 use super::restore::WAS_AWAKE;
-use crate::actor::{Setup, address_in, fold_image, interruption, parked_in};
+use crate::actor::{Setup, address_in, fold_image, interruption, summarize};
 use crate::api::actors::ActorName;
 use crate::api::backup::{Export, Part, checksum};
 use crate::api::errors::DataError;
@@ -109,6 +109,7 @@ impl BackupSoFar {
             let (mut bytes, mut wake) =
                 (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
             bytes.append(entries);
+            let mut is_tombstone = matches!(wake, Wake::ToForget(_));
             // The image of a sleeping actor is fit for a backup as it is.
             if wake == Wake::Now {
                 let mut image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
@@ -124,15 +125,17 @@ impl BackupSoFar {
                     }
                     Err(_) => self.part.more_halted += 1,
                 }
+                let parked;
+                (parked, is_tombstone) = summarize(setup, worker, &image).unwrap_or_default();
                 // Status counts them in the restored cluster, long before the actor's turn to wake.
-                if let Ok(parked @ 1..) = parked_in(setup, worker, &image) {
+                if parked > 0 {
                     wake = Wake::Later(Sleep { due: WAS_AWAKE, parked, ..Sleep::default() });
                 }
             }
             bytes.push(interruption());
             let place = self.packer.add(Item { actor, kept: None, bytes, wake });
             encode_into(&mut self.records, &Record::Stored(actor, place));
-            self.part.actors += 1;
+            self.part.actors += u64::from(!is_tombstone);
         }
         if is_last {
             let mut index = Object::new(self.index);

@@ -52,6 +52,11 @@ impl Host {
         (self.actors.len() + self.storage.sleepers()) as u64
     }
 
+    /// How many of those have ended.
+    pub(crate) fn tombstone_count(&self) -> u64 {
+        self.actors.tombstones().len() as u64 + self.actors.agenda.sleeping_tombstones(Range::ALL)
+    }
+
     pub(crate) fn count_in(&self, range: Range) -> u64 {
         let only_awake = self.actors.within(range).filter(|(_, slot)| !slot.is_in_catalog);
         (self.storage.catalog().count(range) + only_awake.count()) as u64

@@ -30,6 +30,8 @@ use crate::time::{Instant, TrueSince};
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Remains {
     pub(crate) actors: u64,
+    /// Those of the actors that have ended. They move too, but no count that an operator sees has them.
+    pub(crate) tombstones: u64,
     pub(crate) awake: u64,
     pub(crate) connections: u64,
     pub(crate) doors: usize,
@@ -365,8 +367,8 @@ impl Drain {
         Some(DrainStatus {
             safe: run.safe_at.is_some() && is_empty(cx, remains),
             elapsed_ms: run.safe_at.unwrap_or(cx.now.instant).since(run.began).as_millis() as u64,
-            actors_at_start: run.at_start.actors,
-            actors_left: remains.actors,
+            actors_at_start: run.at_start.actors.saturating_sub(run.at_start.tombstones),
+            actors_left: remains.actors.saturating_sub(remains.tombstones),
             connections_at_start: run.at_start.connections,
             connections_left: remains.connections,
             connections_cut: run.connections_cut,

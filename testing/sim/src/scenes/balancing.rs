@@ -152,6 +152,18 @@ fn plan_of_slow_turns(nodes: usize) -> Plan {
 }
 
 #[test]
+fn an_operator_sees_the_cpu_time_that_was_measured_however_many_turns_took_it() {
+    let mut arena = Arena::new(Plan { turn_time: Some(5), ..plan(4) });
+    arena.open_room(0, HOT);
+    arena.play(20 * SECOND);
+    let status = arena.world.status(0).unwrap();
+    let room = status.top_actors.iter().max_by_key(|it| it.turns).unwrap();
+    // A turn calls its handler, and perhaps saves the state.
+    assert!(room.turns > 100 && (4..=11).contains(&(room.cpu_us / room.turns)), "{room:?}");
+    assert!((1.0..1.5).contains(&(status.cpu * 1.001e6 / room.cpu_us as f64)), "{}", status.cpu);
+}
+
+#[test]
 fn rooms_of_few_slow_turns_count_as_hot() {
     let mut arena = Arena::new(plan_of_slow_turns(4));
     (0..2).for_each(|_| arena.open_room(0, 2));

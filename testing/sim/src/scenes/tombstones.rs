@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use decant_core::api::operator::Command;
+
 use super::stage::{SAVED, tell_with};
 use crate::Plan;
 use crate::agenda::{Micros, SECOND};
@@ -85,4 +87,26 @@ fn one_that_has_woken_to_be_forgotten_does_not_begin_its_wait_anew() {
         ensure!(after[0] == 0, Progress, "it stays, and {before:?} became {after:?}");
         Ok(())
     });
+}
+
+#[test]
+fn neither_a_backup_nor_a_drain_counts_it_as_an_actor() {
+    let room_for_tombstones: fn(&mut Plan) =
+        |it| it.config.session_timeout = Duration::from_micros(TIMEOUT);
+    for adjust in [no_room_for_tombstones, room_for_tombstones] {
+        tell_with(adjust, |world| {
+            world.write_in_vain()?;
+            ensure!(world.tombstones()?[0] == 1, Contract, "there is no tombstone");
+            world.begin_backup(0);
+            world.until("the backup", |world| world.backups.finished.is_some())?;
+            let parts = world.backups.finished.iter().flat_map(|it| &it.manifest.parts);
+            let backed_up: u64 = parts.map(|it| it.actors).sum();
+            ensure!(backed_up == 1, Contract, "the backup counts {backed_up} actors");
+
+            world.order_drain(HOME, Command::Drain);
+            let drain = world.drain_status(HOME)?;
+            ensure!(drain.actors_at_start + drain.actors_left == 0, Contract, "{drain:?}");
+            Ok(())
+        });
+    }
 }

@@ -24,14 +24,14 @@ pub(crate) fn address_in(runtime: &[u8]) -> Result<Address, DataError> {
     Ok(take(&mut runtime.strip_prefix(RuntimeState::MARK).unwrap_or(runtime))?)
 }
 
-/// How many inputs are parked in an image. None of the game's code runs for that.
-pub(crate) fn parked_in(
+/// How many inputs are parked in an image, and whether it is a tombstone. None of the game's code runs for that.
+pub(crate) fn summarize(
     setup: &Setup,
     worker: &mut dyn Worker,
     image: &(Snapshot, Rope),
-) -> Result<u32, DataError> {
-    let runner = &mut GameRunner { setup, worker };
-    Ok(Actor::restore(runner, image)?.parked())
+) -> Result<(u32, bool), DataError> {
+    let actor = Actor::restore(&mut GameRunner { setup, worker }, image)?;
+    Ok((actor.parked(), actor.is_tombstone()))
 }
 
 pub(crate) struct Inspection {
