@@ -25,6 +25,7 @@
 //! [`Actor::watch`] keeps a [`Mirror`] of what an actor shows this client.
 //! Where it matters whether an answer or a push came first, use [`Actor::ask_among_pushes`].
 //!
+//! [`polled`] is the same client for a game loop, which never waits.
 //! [`session`] holds all of the protocol, for those who bring their own sockets.
 
 #[cfg(feature = "tokio")]
@@ -34,6 +35,7 @@ pub mod session;
 #[cfg(feature = "tokio")]
 pub use client::{
     Actor, Answer, Asked, Change, Client, Config, Error, Mirror, Push, Row, Status, TokenSource,
+    polled,
 };
 #[doc(hidden)]
 pub use decant_data;

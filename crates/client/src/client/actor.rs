@@ -19,10 +19,15 @@ use super::{
 use crate::session::{MAX_SEND_BYTES, SendError};
 
 /// What one channel may hold of unacknowledged messages before its callers wait.
-const CHANNEL_ROOM: usize = 1 << 20;
+pub(super) const CHANNEL_ROOM: usize = 1 << 20;
 
 /// The least room that a message takes, which bounds their number.
 const LEAST_COST: usize = 1 << 10;
+
+/// The room that a message takes until it is acknowledged.
+pub(super) fn cost(message: &decant_wire::Message) -> u32 {
+    (message.name.len() + message.body.len()).clamp(LEAST_COST, MAX_SEND_BYTES) as u32
+}
 
 /// A channel to one actor. Clones share it, and dropping the last one leaves it.
 #[derive(Clone)]
@@ -177,8 +182,7 @@ impl Actor {
 
     async fn send(&self, message: decant_wire::Message, outcome: Outcome) -> Result<u64, Error> {
         let Handle { client, channel, room, .. } = &*self.0;
-        let bytes = message.name.len() + message.body.len();
-        let cost = bytes.clamp(LEAST_COST, MAX_SEND_BYTES) as u32;
+        let cost = cost(&message);
         let take = async |room: &Arc<Semaphore>| {
             room.clone().acquire_many_owned(cost).await.expect("the semaphore is never closed")
         };

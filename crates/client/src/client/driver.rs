@@ -4,7 +4,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -23,7 +26,7 @@ use super::{
 use crate::session::{Cause, Event, Link, Options, Session};
 
 /// What all channels together may hold of unacknowledged messages before callers wait.
-const CLIENT_ROOM: usize = 32 << 20;
+pub(super) const CLIENT_ROOM: usize = 32 << 20;
 
 /// How long a closing client goes on without progress. The actors forget its session after the same time.
 const LINGER: Duration = Duration::from_secs(120);
@@ -37,6 +40,8 @@ pub(super) struct Driver {
     pub(super) room: Arc<Semaphore>,
     pub(super) tls: Option<Arc<ClientConfig>>,
     pub(super) runtime: runtime::Handle,
+    /// Set with each event, so that a poll that has nothing to fetch needs no lock.
+    pub(super) has_news: AtomicBool,
     token_source: Option<TokenSource>,
     timer: Notify,
 }
@@ -49,6 +54,8 @@ pub(super) struct State {
     pub(super) untold: Vec<watch::Receiver<Progress>>,
     pub(super) sockets: HashMap<Link, Socket>,
     pub(super) last_failure: String,
+    /// Whether a new token has been asked for since the last poll.
+    pub(super) wants_token: bool,
     /// When the timer task wakes by itself.
     wake_at: Option<Instant>,
     /// Set once the client is closing.
@@ -98,6 +105,7 @@ impl Driver {
                 untold: Vec::new(),
                 sockets: HashMap::new(),
                 last_failure: "no answer".into(),
+                wants_token: false,
                 wake_at: None,
                 give_up_at: None,
                 clocks: (Instant::now(), SystemTime::now()),
@@ -106,6 +114,7 @@ impl Driver {
             room: Arc::new(Semaphore::new(CLIENT_ROOM)),
             tls,
             runtime: runtime::Handle::current(),
+            has_news: AtomicBool::new(false),
             token_source,
             timer: Notify::new(),
         });
@@ -179,6 +188,7 @@ impl Driver {
     }
 
     fn handle_event(self: &Arc<Self>, state: &mut State, event: Event) {
+        self.has_news.store(true, Relaxed);
         match event {
             Event::Dial { link, url } => {
                 state.sockets.insert(link, Socket::open(self.clone(), link, url));
@@ -224,6 +234,7 @@ impl Driver {
                 }
             }
             Event::Expiring { .. } => {
+                state.wants_token = true;
                 drop(self.runtime.spawn(self.clone().renew(state.session.token_number())))
             }
             Event::Renewed => self.status.send_modify(|status| {
@@ -248,7 +259,8 @@ impl Driver {
         }
     }
 
-    fn end(&self, state: &mut State, why: Failure) {
+    pub(super) fn end(&self, state: &mut State, why: Failure) {
+        self.has_news.store(true, Relaxed);
         let error = Error::SessionOver(why);
         state.session.set_online(Instant::now(), false);
         state.sockets.clear();

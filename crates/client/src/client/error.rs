@@ -1,6 +1,8 @@
 //! What can go wrong for a caller, and what then became of the message.
 
-use decant_wire::{Failure, typed::BodyError};
+use std::fmt::Display;
+
+use decant_wire::{Code, Failure, typed::BodyError};
 
 /// Why a call failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -47,4 +49,12 @@ pub enum Error {
     /// The whole session is over, as with a bad token. What was unacknowledged may have run.
     #[error("the session is over: {0}")]
     SessionOver(Failure),
+}
+
+impl Error {
+    /// The failure of an ask that was acknowledged when its channel closed for this reason.
+    pub(super) fn unanswered(seq: u64, why: impl Display) -> Self {
+        let reason = format!("it has run, but its channel closed before its answer: {why}");
+        Self::Failed { seq, why: Failure::new(Code::Ended, reason) }
+    }
 }

@@ -5,11 +5,12 @@ mod config;
 mod driver;
 mod error;
 mod mirror;
+pub mod polled;
 mod socket;
 mod tls;
 mod waiters;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use decant_wire::{Address, Failure};
 use tokio::sync::watch;
@@ -60,15 +61,24 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime that has IO and time enabled.
     pub async fn connect(config: Config) -> Result<Self, Error> {
+        let timeout = config.connect_timeout;
+        let client = Self::start(config)?;
+        client.wait_until_connected(timeout).await?;
+        Ok(client)
+    }
+
+    fn start(config: Config) -> Result<Self, Error> {
         let driver = Driver::start(config.session_options()?, config.tls, config.token_source);
-        let client = Self(Arc::new(Owner(driver)));
-        let mut status = client.status();
+        Ok(Self(Arc::new(Owner(driver))))
+    }
+
+    async fn wait_until_connected(&self, timeout: Duration) -> Result<(), Error> {
+        let mut status = self.status();
         let settled = status.wait_for(|status| status.node.is_some() || status.ended.is_some());
-        if tokio::time::timeout(config.connect_timeout, settled).await.is_err() {
-            return Err(Error::Unreachable(client.driver().last_failure()));
+        if tokio::time::timeout(timeout, settled).await.is_err() {
+            return Err(Error::Unreachable(self.driver().last_failure()));
         }
-        let ended = status.borrow().ended.clone();
-        ended.map_or(Ok(client), Err)
+        status.borrow().ended.clone().map_or(Ok(()), Err)
     }
 
     /// Opens a channel to an actor, and waits until it is admitted.

@@ -189,8 +189,7 @@ impl Waiters {
             Error::Closed(why)
                 if seq <= ack && !matches!(why.code, Code::Expired | Code::Halted) =>
             {
-                let reason = format!("it has run, but its channel closed before its answer: {why}");
-                Some(Error::Failed { seq, why: Failure::new(Code::Ended, reason) })
+                Some(Error::unanswered(seq, why))
             }
             _ => None,
         };
