@@ -2,7 +2,7 @@
 # Debian machine lacks and then installs it. See scripts/install-tools and CONTRIBUTING.md.
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: kubernetes chart-lint python-lint lint-pages links
+.PHONY: cpp-client cpp-lint kubernetes chart-lint python-lint lint-pages links
 .PHONY: build check test clients networks packages dependencies simulate mutants audit known-issues demo figures
 .PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
@@ -19,6 +19,13 @@ test: test-tools
 
 # The TypeScript and C# clients, with their tests. Each is built only if its sources have changed.
 clients: clients/typescript/dist/built target/csharp/Decant.Tests.exe examples/arcade/web/dist/built
+
+# The CMake package of the client for C and C++. It is installed if CPP_PREFIX names a folder.
+CPP_PROFILE := dev
+cpp-client:
+	cmake -S clients/cpp -B target/cpp -DDECANT_CARGO_PROFILE=$(CPP_PROFILE) --log-level=WARNING
+	CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_PROFILE_DEV_DEBUG=0 CARGO_INCREMENTAL=0 cmake --build target/cpp
+	$(if $(CPP_PREFIX),cmake --install target/cpp --prefix "$(CPP_PREFIX)")
 
 # The demo's page, with its copy of the library.
 examples/arcade/web/dist/built: clients/typescript/dist/built $(wildcard examples/arcade/web/*.*)
@@ -59,10 +66,16 @@ kubernetes:
 	cargo build --release --locked -p decant-cli -p decant --bin decant --example counter
 	PATH="$(tools)/etcd:$(tools)/kubernetes/bin:$$PATH" $(python) -m testing.kubernetes $(STORIES)
 
-# These two need `test-tools`.
+# These three need `test-tools`.
 chart-lint:
 	helm lint --strict deploy/kubernetes --values testing/kubernetes/front.yaml --set autoscaling.maxReplicas=9
 	helm lint --strict deploy/kubernetes --values testing/kubernetes/balancer.yaml
+
+cpp-lint:
+	clang-format --style=file:clients/cpp/.clang-format --dry-run --Werror $(wildcard clients/cpp/tests/*.c) \
+		$(shell find clients/cpp crates/schema/tests -name '*.[ch]pp')
+	clang-tidy --quiet clients/cpp/tests/game_loop.hpp -- -std=c++17 -Iclients/cpp/include
+	clang-tidy --quiet clients/cpp/tests/plain.c -- -Iclients/cpp/include
 
 python-lint:
 	$(tools)/python/bin/ruff format --check

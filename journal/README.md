@@ -107,6 +107,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The typed API](typed-api.md): the shape of the library that a game links. *Partly superseded.*
 - [The test kit](test-kit.md): why a game's tests run on a real node, and how its clock stands still and leaps.
 - [The C# client](csharp.md): one thread, no packages, and what Mono gets wrong.
+- [The client for C and C++](cpp.md): why it wraps the Rust client, and what a poll costs with cold caches.
 - [Laptops](laptops.md): building a game without Linux or `protoc`.
 - [Reaching an actor's data](operator-commands.md): listing, showing, resetting and really erasing actors.
 - [The dashboard](dashboard.md): what 200 real nodes showed.

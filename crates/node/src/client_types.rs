@@ -10,7 +10,8 @@ pub(crate) fn write(file: &Path, interface: &Interface) -> io::Result<()> {
     let written = match file.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
         Some("ts" | "mts") => replace(file, &interface.typescript()),
         Some("cs") => replace(file, &interface.csharp(&name)),
-        _ => Err(io::Error::other("its name must end in .ts or .cs")),
+        Some("hpp" | "hh" | "h") => replace(file, &interface.cpp(&name)),
+        _ => Err(io::Error::other("its name must end in .ts, .cs or .hpp")),
     };
     written.map_err(|why| io::Error::other(format!("can't write {}: {why}", file.display())))
 }

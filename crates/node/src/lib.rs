@@ -108,7 +108,7 @@ struct Arguments {
     /// the `--shapes` of the last release
     #[arg(long, value_name = "FILE", group = "mode")]
     check_shapes: Option<PathBuf>,
-    /// Write the types for this game's clients into these files, which end in .ts or .cs, and exit
+    /// Write the types for this game's clients into these files, which end in .ts, .cs or .hpp, and exit
     #[arg(long, value_name = "FILE", num_args = 1.., group = "mode")]
     write_types: Vec<PathBuf>,
     /// Also write the messages that only backends may send

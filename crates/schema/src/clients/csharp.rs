@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use decant_data::shape::{Definition, Format, Variant};
 
 use super::names::{Scope, quoted, scalar};
-use super::{Interface, Kind, commas, otherwise, parts};
+use super::{Interface, Kind, commas, contents, is_plain, otherwise};
 
 /// The lengths of the tuples that C# has one `ValueTuple` for.
 pub(super) const VALUE_TUPLES: RangeInclusive<usize> = 2..=7;
@@ -40,7 +40,7 @@ impl Display for File<'_> {
         )?;
         writeln!(f, "\nnamespace {namespace}\n{{")?;
         let classes =
-            Vec::from_iter(self.0.named_types().filter(|(index, _)| self.is_declared(*index)));
+            Vec::from_iter(self.0.named_types().filter(|(index, _)| self.0.is_declared(*index)));
         classes.iter().try_for_each(|(_, definition)| self.write_type(definition, f))?;
         let mut scope = Scope::without(classes.iter().map(|(_, it)| it.name.as_str()));
         for kind in &self.0.kinds {
@@ -56,36 +56,8 @@ impl Display for File<'_> {
 }
 
 impl File<'_> {
-    /// A newtype or an array is just what it wraps, unless it is a newtype that would then have no end.
-    fn is_declared(&self, index: usize) -> bool {
-        let types = &self.0.shape.types;
-        let is_record = |it: &Definition| {
-            !it.name.is_empty()
-                && matches!(it.format, Format::Struct(_) | Format::Enum(_) | Format::Tuple(_))
-        };
-        let (mut open, mut seen) = (vec![types[index].format.clone()], Vec::new());
-        while let Some(mut format) = open.pop() {
-            match format {
-                Format::Named(next) if !is_record(&types[next]) && !seen.contains(&next) => {
-                    seen.push(next);
-                    open.push(types[next].format.clone());
-                }
-                _ => open.extend(parts(&mut format).into_iter().map(|it| it.clone())),
-            }
-        }
-        is_record(&types[index]) || (seen.contains(&index) && !types[index].name.is_empty())
-    }
-
-    /// Looks through what isn't declared, but for arrays.
-    fn unwrapped<'a>(&'a self, format: &'a Format) -> &'a Format {
-        let Format::Named(index) = *format else { return format };
-        let definition = &self.0.shape.types[index];
-        let is_newtype = !definition.name.is_empty() && !self.is_declared(index);
-        if is_newtype { self.unwrapped(&definition.format) } else { format }
-    }
-
     fn is_value_type(&self, format: &Format) -> bool {
-        match self.unwrapped(format) {
+        match self.0.unwrapped(format) {
             Format::Bool
             | Format::Unsigned(_)
             | Format::Signed(_)
@@ -104,7 +76,7 @@ impl File<'_> {
             let inner = self.translate(inner);
             (format!("{before}{}{after}", inner.0), format!("decant::Codec.{codec}{})", inner.1))
         };
-        match self.unwrapped(format) {
+        match self.0.unwrapped(format) {
             Format::Option(it) if self.0.is_nullable(it) => {
                 around(it, ("decant::Some<", ">"), "Some(")
             }
@@ -114,7 +86,7 @@ impl File<'_> {
             Format::Set(key) => around(key, ("generic::HashSet<", ">"), "Set("),
             Format::Map(key, value) => {
                 // A dictionary takes no key that is null.
-                let (key, codec) = match self.unwrapped(key) {
+                let (key, codec) = match self.0.unwrapped(key) {
                     Format::Option(_) => around(key, ("decant::Key<", ">"), "Key("),
                     _ => self.translate(key),
                 };
@@ -287,16 +259,6 @@ impl File<'_> {
         }
         writeln!(f, "    }}\n")
     }
-}
-
-/// Whether it can be an enum of C#.
-fn is_plain(variants: &[Variant]) -> bool {
-    variants.iter().all(|it| it.format.is_none())
-}
-
-fn contents(variant: &Variant) -> &Format {
-    static NONE: Format = Format::Tuple(Vec::new());
-    variant.format.as_ref().unwrap_or(&NONE)
 }
 
 fn variants<'a>(class: &str, all: &'a [Variant]) -> Vec<(String, &'a Variant)> {

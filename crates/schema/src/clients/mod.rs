@@ -1,12 +1,13 @@
-//! Writes the types that a game's clients need, in TypeScript and in C#.
+//! Writes the types that a game's clients need, in TypeScript, C# and C++.
 //!
 //! A generated file has types and a description of them. The client libraries have all the logic.
 
+mod cpp;
 mod csharp;
 mod names;
 mod typescript;
 
-use decant_data::shape::{Builder, Definition, Field, Format, Shape};
+use decant_data::shape::{Builder, Definition, Field, Format, Shape, Variant};
 
 /// All that clients can send to a game's kinds, and get from them.
 pub struct Interface {
@@ -60,8 +61,41 @@ impl Interface {
         csharp::File(self, name).to_string()
     }
 
+    /// The text of a C++ header, whose namespace is made from this name.
+    pub fn cpp(&self, name: &str) -> String {
+        cpp::Header::new(self, name).to_string()
+    }
+
     fn named_types(&self) -> impl Iterator<Item = (usize, &Definition)> {
         self.shape.types.iter().enumerate().filter(|(_, it)| !it.name.is_empty())
+    }
+
+    /// A newtype or an array is just what it wraps, unless it is a newtype that would then have no end.
+    fn is_declared(&self, index: usize) -> bool {
+        let types = &self.shape.types;
+        let is_record = |it: &Definition| {
+            !it.name.is_empty()
+                && matches!(it.format, Format::Struct(_) | Format::Enum(_) | Format::Tuple(_))
+        };
+        let (mut open, mut seen) = (vec![types[index].format.clone()], Vec::new());
+        while let Some(mut format) = open.pop() {
+            match format {
+                Format::Named(next) if !is_record(&types[next]) && !seen.contains(&next) => {
+                    seen.push(next);
+                    open.push(types[next].format.clone());
+                }
+                _ => open.extend(parts(&mut format).into_iter().map(|it| it.clone())),
+            }
+        }
+        is_record(&types[index]) || (seen.contains(&index) && !types[index].name.is_empty())
+    }
+
+    /// Looks through what isn't declared, but for arrays.
+    fn unwrapped<'a>(&'a self, format: &'a Format) -> &'a Format {
+        let Format::Named(index) = *format else { return format };
+        let definition = &self.shape.types[index];
+        let is_newtype = !definition.name.is_empty() && !self.is_declared(index);
+        if is_newtype { self.unwrapped(&definition.format) } else { format }
     }
 
     /// Whether nil is one of its values, so that an option of it needs the libraries' `Some`.
@@ -126,10 +160,25 @@ fn parts(format: &mut Format) -> Vec<&mut Format> {
     }
 }
 
-/// The bytes of the value that a field has in a body without it, as a list of numbers.
-fn otherwise(field: &Field) -> Option<String> {
+/// Whether it can be an enum of C# or C++.
+fn is_plain(variants: &[Variant]) -> bool {
+    variants.iter().all(|it| it.format.is_none())
+}
+
+fn contents(variant: &Variant) -> &Format {
+    static NONE: Format = Format::Tuple(Vec::new());
+    variant.format.as_ref().unwrap_or(&NONE)
+}
+
+/// The MessagePack of the value that a field has in a body without it.
+fn unused_value(field: &Field) -> Option<&[u8]> {
     const NIL: &[u8] = &[0xc0];
-    (!field.required).then(|| commas(field.added.as_deref().unwrap_or(NIL), u8::to_string))
+    (!field.required).then(|| field.added.as_deref().unwrap_or(NIL))
+}
+
+/// The same as a list of numbers.
+fn otherwise(field: &Field) -> Option<String> {
+    unused_value(field).map(|bytes| commas(bytes, u8::to_string))
 }
 
 fn commas<T>(items: impl IntoIterator<Item = T>, write: impl FnMut(T) -> String) -> String {

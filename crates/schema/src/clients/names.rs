@@ -21,7 +21,10 @@ impl Scope {
 
     /// An identifier for this name, with a number behind it if it is taken.
     pub(super) fn add(&mut self, name: &str) -> String {
-        let plain = identifier(name);
+        self.add_identifier(identifier(name))
+    }
+
+    pub(super) fn add_identifier(&mut self, plain: String) -> String {
         let (mut unique, mut number) = (plain.clone(), 1);
         while !self.0.insert(unique.clone()) {
             number += 1;
@@ -31,14 +34,14 @@ impl Scope {
     }
 }
 
-/// ASCII letters and digits, of which the first is a capital. No keyword of either language is so.
+/// ASCII letters and digits, of which the first is a capital. No keyword of these languages is so.
 fn identifier(name: &str) -> String {
     let words = name.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
     let joined: String = words.map(|it| it[..1].to_ascii_uppercase() + &it[1..]).collect();
     if joined.starts_with(char::is_alphabetic) { joined } else { format!("X{joined}") }
 }
 
-/// A string literal of both languages.
+/// A string literal of TypeScript and C#.
 pub(super) fn quoted(text: &str) -> String {
     let escape = |unit: u16| match u8::try_from(unit) {
         Ok(byte @ b' '..=b'~') if !b"\"\\<".contains(&byte) => char::from(byte).to_string(),

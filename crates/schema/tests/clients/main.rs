@@ -1,4 +1,4 @@
-//! Compiles generated files with `tsc` and `mcs`, and runs them on the libraries that `make clients` builds.
+//! Compiles generated files with `tsc`, `mcs` and `g++`, and runs them on the libraries that `make clients` builds.
 //!
 //! Each language's program mirrors the frames on its input. After each it writes its view back, with the
 //! changes that were reported. If a patch may fail to fit, the whole view that the client would then ask for follows it.
@@ -294,4 +294,25 @@ fn csharp_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
     }
     compile("RIGHT").unwrap();
     check_mirror(folder, Command::new("mono").arg("Decant.Tests.exe"), &[]);
+}
+
+#[test]
+fn cpp_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    fs::write(folder.join("game.hpp"), interface().cpp("game")).unwrap();
+    fs::write(folder.join("mirror.cpp"), include_str!("mirror.cpp")).unwrap();
+    let compile = |compiler: &str, options: &str| {
+        let always = "mirror.cpp -Wall -Wextra -Wpedantic -Wconversion -Wshadow -Werror -fno-exceptions -fno-rtti";
+        let mut command = Command::new(compiler);
+        command.args(always.split(' ')).args(options.split(' ')).current_dir(folder);
+        run(command.arg("-I").arg(in_checkout("clients/cpp/include")))
+    };
+    let errors = compile("clang++", "-std=c++20 -fsyntax-only -fno-caret-diagnostics -DMISTAKES");
+    let errors = errors.unwrap_err();
+    let lines = errors.lines().filter(|it| it.contains(" error: ")).map(|it| it.split(':').nth(1));
+    assert!(lines.eq(["14", "15", "16"].map(Some)), "{errors}");
+    let sanitized = "-std=c++17 -fsanitize=address,undefined -fno-sanitize-recover -o mirror";
+    compile("g++", &format!("{sanitized} -ffunction-sections -Wl,--gc-sections")).unwrap();
+    check_mirror(folder, &mut Command::new(folder.join("mirror")), &[]);
 }

@@ -1,8 +1,9 @@
-//! The Rust, TypeScript and C# clients and a real browser, against real clusters of the arcade.
+//! The Rust, TypeScript, C# and C++ clients and a real browser, against real clusters of the arcade.
 
 mod balancer;
 mod breaks;
 mod calls;
+mod cpp;
 mod csharp;
 mod faults;
 mod lives;

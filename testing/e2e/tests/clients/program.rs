@@ -37,11 +37,19 @@ pub(crate) fn command(cluster: &Cluster, doors: &[String], name: &str) -> Comman
 pub(crate) struct Program {
     child: Child,
     reports: BufReader<ChildStdout>,
+    must_end_well: bool,
 }
 
 impl Program {
     pub(crate) fn start(cluster: &Cluster, doors: &[String], name: &str) -> Result<Self> {
         Self::spawn(command(cluster, doors, name))
+    }
+
+    /// For a program under a sanitizer, which reports leaks as it ends.
+    pub(crate) fn spawn_checked(command: Command) -> Result<Self> {
+        let mut program = Self::spawn(command)?;
+        program.must_end_well = true;
+        Ok(program)
     }
 
     pub(crate) fn spawn(mut command: Command) -> Result<Self> {
@@ -51,7 +59,7 @@ impl Program {
         let mut errors = child.stderr.take().context("no error output")?;
         thread::spawn(move || io::copy(&mut errors, &mut io::stderr()));
         let reports = BufReader::new(child.stdout.take().context("no output")?);
-        let mut program = Self { child, reports };
+        let mut program = Self { child, reports, must_end_well: false };
         // It answers only once it has subscribed.
         program.order(Order::Report)?;
         Ok(program)
@@ -72,6 +80,7 @@ impl Talker for Program {
 impl Drop for Program {
     fn drop(&mut self) {
         drop(self.child.stdin.take());
-        drop(self.child.wait());
+        let has_ended_well = self.child.wait().is_ok_and(|status| status.success());
+        assert!(has_ended_well || !self.must_end_well || thread::panicking(), "its error is above");
     }
 }

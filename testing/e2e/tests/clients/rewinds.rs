@@ -46,3 +46,12 @@ fn csharp_hears_of_a_rewind_in_its_place_and_answers_each_ask_once() -> Result<(
     let talker = csharp::command(&cluster, &cluster.doors(), "talker-in-match")?;
     is_rewound_once(&cluster, Program::spawn(talker)?)
 }
+
+#[test]
+fn cpp_hears_of_a_rewind_in_its_place_and_answers_each_ask_once() -> Result<()> {
+    let project = crate::cpp::Project::build(&["talker"])?;
+    let cluster = Cluster::start(plan())?;
+    let mut talker = project.player("talker", &cluster);
+    talker.arg("in-match");
+    is_rewound_once(&cluster, Program::spawn_checked(talker)?)
+}

@@ -71,7 +71,7 @@ impl Room {
         for name in ["rust0", "rust1", "rust2", "rust3"] {
             watchers.push((name.into(), Box::new(RustWatcher::start(cluster, name, room)?)));
         }
-        for name in ["ts0", "ts1", "cs0", "cs1"] {
+        for name in ["ts0", "ts1", "cs0", "cs1", "cpp0"] {
             watchers.push((name.into(), Box::new(programs.start(cluster, name, A::KIND)?)));
         }
         Ok(Self { referee, watchers })

@@ -1,4 +1,4 @@
-//! Programs that mirror a skirmish with generated types, in TypeScript and in C#.
+//! Programs that mirror a skirmish with generated types, in TypeScript, C# and C++.
 //!
 //! Each fails at a wrong checksum, which it works out from the reported changes. It answers each line of its
 //! input with its mirror, as MessagePack in hex.
@@ -12,10 +12,10 @@ use decant_e2e::skirmish::{self, Sight};
 use decant_harness::cluster::Cluster;
 use tempfile::TempDir;
 
-use crate::{ROOT, views::Watcher};
+use crate::{ROOT, cpp::Project, views::Watcher};
 
-/// A folder with both programs.
-pub(crate) struct Watchers(TempDir);
+/// A folder with the first two programs, and the project of the third.
+pub(crate) struct Watchers(TempDir, Project);
 
 impl Watchers {
     pub(crate) fn build() -> Result<Self> {
@@ -27,10 +27,10 @@ impl Watchers {
         let build = format!("{ROOT}/testing/e2e/tests/clients/watchers/build");
         let built = Command::new(build).arg(ROOT).current_dir(&folder).output()?;
         ensure!(built.status.success(), "{built:?}");
-        Ok(Self(folder))
+        Ok(Self(folder, Project::build(&["watcher"])?))
     }
 
-    /// The player's name begins with `ts` or `cs`.
+    /// The player's name begins with `ts`, `cs` or `cpp`.
     pub(crate) fn start(&self, cluster: &Cluster, name: &str, kind: &str) -> Result<Program> {
         let (runtime, file) =
             if name.starts_with("ts") { ("node", "watcher.mjs") } else { ("mono", "Watcher.exe") };
@@ -45,6 +45,10 @@ impl Watchers {
             &keys.ca,
             &keys.door_certificate,
         ]);
+        if name.starts_with("cpp") {
+            command = self.1.command("watcher", cluster, &token);
+            command.arg(kind);
+        }
         command.current_dir(&self.0).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.stderr(Stdio::piped()).spawn()?;
         // Node makes a pipe that it inherits non-blocking, which would fail later tests' output.
