@@ -190,6 +190,16 @@ fn main() {
     order::<LARGE>(cluster, "awake", [Order::AddRows(1)]);
     order::<REAL_TIME>(cluster, "awake", [Order::AddRows(1)]);
 
+    match second.contains("killed") {
+        true => cluster.kill_together(&cluster.running()).unwrap(),
+        false => stop(cluster),
+    }
+    cluster.directory().kill_all().unwrap();
+    let parts = ["n1", "n2", "n3", "directory", "snapshots", "backup", "bindings"];
+    run(Command::new("tar").args(["-cSJf", second]).args(parts).current_dir(folder));
+}
+
+fn stop(cluster: &Cluster) {
     let nodes = cluster.running();
     let pids = nodes.iter().map(|node| cluster.pid(node).unwrap().to_string());
     run(Command::new("kill").args(pids));
@@ -199,9 +209,6 @@ fn main() {
         nodes.iter().for_each(|node| _ = scope.spawn(|| cluster.terminate_keeping_disk(node).unwrap()));
     });
     assert!(nodes.iter().all(|node| !cluster.log(node).contains("weren't saved")));
-    cluster.directory().kill_all().unwrap();
-    let parts = ["n1", "n2", "n3", "directory", "snapshots", "backup", "bindings"];
-    run(Command::new("tar").args(["-cSJf", second]).args(parts).current_dir(folder));
 }
 
 /// Leaves turns to replay at two actors: one's in the object store, and the other's only in its log.

@@ -51,6 +51,26 @@ fn a_cluster_of_format_13_that_stopped_cleanly_goes_on() -> Result<()> {
     go_on_from(13)
 }
 
+#[test]
+fn a_cluster_of_release_9b4b1d2f_that_stopped_cleanly_goes_on() -> Result<()> {
+    go_on_from("11-9b4b1d2f")
+}
+
+#[test]
+fn a_cluster_of_release_9b4b1d2f_that_was_killed_goes_on() -> Result<()> {
+    go_on_from("11-9b4b1d2f-killed")
+}
+
+#[test]
+fn a_cluster_of_release_7d97cce5_that_stopped_cleanly_goes_on() -> Result<()> {
+    go_on_from("13-7d97cce5")
+}
+
+#[test]
+fn a_cluster_of_release_7d97cce5_that_was_killed_goes_on() -> Result<()> {
+    go_on_from("13-7d97cce5-killed")
+}
+
 /// One actor's turns are in the object store, and the other's only in a log.
 #[test]
 fn a_cluster_of_format_8_with_turns_to_replay_is_left_to_its_release() -> Result<()> {
@@ -106,15 +126,25 @@ fn a_backup_of_format_13_is_restored() -> Result<()> {
     restore_from(13)
 }
 
-fn go_on_from(format: u32) -> Result<()> {
-    let cluster = wiped_cluster()?;
+#[test]
+fn a_backup_of_release_9b4b1d2f_is_restored() -> Result<()> {
+    restore_from("11-9b4b1d2f")
+}
+
+#[test]
+fn a_backup_of_release_7d97cce5_is_restored() -> Result<()> {
+    restore_from("13-7d97cce5")
+}
+
+fn go_on_from(format: impl Display) -> Result<()> {
+    let (cluster, was_killed) = (wiped_cluster()?, format.to_string().ends_with("-killed"));
     unpack(&cluster, format, &["n1", "n2", "n3", "directory", "snapshots", "bindings"])?;
     start(&cluster)?;
-    for_each_kind!(check_session(&cluster));
+    for_each_kind!(check_session(&cluster, was_killed));
     check_all(&cluster, 402)
 }
 
-fn restore_from(format: u32) -> Result<()> {
+fn restore_from(format: impl Display) -> Result<()> {
     let mut cluster = wiped_cluster()?;
     unpack(&cluster, format, &["backup"])?;
     fs::create_dir(cluster.snapshots_dir())?;
@@ -227,7 +257,7 @@ fn check_actors<const SORT: usize>(cluster: &Cluster, rows: u32) -> Result<()> {
 }
 
 /// The client had confirmed no delivery, and now sends a message again that has run.
-fn check_session<const SORT: usize>(cluster: &Cluster) -> Result<()> {
+fn check_session<const SORT: usize>(cluster: &Cluster, was_killed: bool) -> Result<()> {
     let bindings = fs::read_to_string(path(cluster, "bindings"))?;
     let binding = Binding(bindings.lines().nth(SORT).context("no binding")?.parse()?);
     let mut client = RawClient::resumable(cluster, &format!("player-{SORT}"), 2)?;
@@ -236,8 +266,10 @@ fn check_session<const SORT: usize>(cluster: &Cluster) -> Result<()> {
     client.post(Some(2), "order", Order::Ring("unread".into()));
     let answer = |to, rows: u64| typed::encode(&rows).map(|body| Delivery::Answer { to, body });
     let push = |words: &str| typed::pack(&Order::Ring(words.into())).map(Delivery::Push);
+    let may_rewind = was_killed && SORT == REAL_TIME;
     for expected in [answer(1, 400)?, push("unread")?, answer(2, 400)?, push("effect")?] {
         let next = client.wait_for(|frame| match frame {
+            DoorFrame::Deliver { delivery: Delivery::Rewound { .. }, .. } if may_rewind => None,
             DoorFrame::Deliver { delivery, .. } => Some(delivery),
             _ => None,
         })?;
