@@ -6,7 +6,7 @@
 //! is answered. Each change of the way is like a new link: what is unacknowledged is sent again. So a
 //! node that is only slow must start none.
 //!
-//! The collector of garbage needs every node's answer, and an upload most witnesses', so they take detours too. Logs and handoffs choose
+//! The collector of garbage needs every node's answer, and an upload most verifiers', so they take detours too. Logs and handoffs choose
 //! another node. A log takes one only if it would else have a replica too few, or hold a drain up.
 //! A handoff takes one only to even out shares, since its target is then the one node that lacks its share.
 

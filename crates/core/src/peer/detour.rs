@@ -46,7 +46,7 @@ pub(crate) enum Freight {
     /// These two go this way only if a log has no other replica left.
     ToReplica(ToReplica),
     ToWriter(SegmentId, ToLeader, Room),
-    /// Only the questions for which an upload has had to wait, and answers. No mail waits for a witness that isn't needed.
+    /// Only the questions for which an upload has had to wait, and answers. No mail waits for a verifier that isn't needed.
     Proof(ProofMessage),
     /// These two go this way only in a move that evens out shares.
     ToSource(MoveId, ToSource),

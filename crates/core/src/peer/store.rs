@@ -37,9 +37,9 @@ pub(crate) enum ProofMessage {
         number: u32,
         is_proven: bool,
     },
-    /// What the witness has found so far. It says that they share once its receipt is stored.
+    /// What the verifier has found so far. It says that they share once its receipt is stored.
     Answer(u32, Testimony),
-    /// A proven witness that can't reach the store names the last objects that it knows to be there.
+    /// A proven verifier that can't reach the store names the last objects that it knows to be there.
     LastWrites(u32, Vec<String>),
     /// The store refuses the sender's uploads. It wants to know whether it takes the receiver's.
     Doubt,
@@ -75,7 +75,7 @@ pub(crate) enum BorrowMessage {
     Piece(u64, Option<Bytes>),
 }
 
-/// What a witness says.
+/// What a verifier says.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Testimony {
     /// Whether it has made its own proof.

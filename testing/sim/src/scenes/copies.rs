@@ -1,4 +1,4 @@
-//! Nodes must tell the store from a copy, whoever the witnesses are.
+//! Nodes must tell the store from a copy, whoever the verifiers are.
 
 use decant_core::api::operator::Command;
 
@@ -8,7 +8,7 @@ use crate::check::{Verdict, ensure};
 use crate::game::Deed;
 use crate::world::World;
 
-/// They own shards before anybody can check their store, and the old nodes drain, so all witnesses are newcomers.
+/// They own shards before anybody can check their store, and the old nodes drain, so all verifiers are newcomers.
 #[test]
 fn newcomers_that_join_on_a_copy_in_an_outage_outvote_nobody() {
     tell_with(
@@ -92,7 +92,7 @@ fn nor_does_it_if_half_of_the_nodes_are_led_to_the_copy() {
 }
 
 #[test]
-fn nor_does_it_in_a_cluster_whose_witnesses_are_asked_only_in_doubt() {
+fn nor_does_it_in_a_cluster_whose_verifiers_are_asked_only_in_doubt() {
     let slow = |world: &mut World| world.objects.gets_take = SECOND;
     tell_with(|plan| plan.nodes = 9, |world| swap_with_neighbours(world, 1, slow));
 }
@@ -116,7 +116,7 @@ fn uploads_count_though_one_other_node_is_dead_or_lacks_the_store() {
 }
 
 #[test]
-fn so_they_do_at_a_node_without_the_directory_whose_witnesses_have_all_restarted() {
+fn so_they_do_at_a_node_without_the_directory_whose_verifiers_have_all_restarted() {
     tell(|world| {
         world.place(SAVED, 0)?;
         let seat = world.sit_at(0, SAVED)?;
@@ -129,7 +129,7 @@ fn so_they_do_at_a_node_without_the_directory_whose_witnesses_have_all_restarted
     });
 }
 
-/// The node lacks the directory. Of its three other witnesses one stays away, and one restarts.
+/// The node lacks the directory. Of its three other verifiers one stays away, and one restarts.
 #[test]
 fn so_does_an_upload_that_began_while_its_neighbours_were_down() {
     tell_with(

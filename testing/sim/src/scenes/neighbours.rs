@@ -405,7 +405,7 @@ fn they_go_on_though_the_clocks_were_once_ahead() {
     });
 }
 
-/// n2 is given a sleeper before its proof. Every witness in its view is gone when it gets the store.
+/// n2 is given a sleeper before its proof. Every verifier in its view is gone when it gets the store.
 fn lose_the_directory_before_a_proof(world: &mut World, pause: Micros) -> Verdict {
     world.place(SAVED, 1)?;
     world.put_to_bed(SAVED)?;

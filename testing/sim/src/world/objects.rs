@@ -170,7 +170,7 @@ impl World {
             self.post(host, Event::Object(id, Err(ObjectError::Replaced)));
             return Ok(());
         }
-        // A proof also looks for a witness's last write. No other read is of a single byte.
+        // A proof also looks for a verifier's last write. No other read is of a single byte.
         let is_look = matches!(&request, ObjectRequest::Get { range, .. } if *range == Some(0..1));
         let is_swapped = self.objects.swapped.contains(&host);
         ensure!(

@@ -66,18 +66,18 @@ pub(crate) const PIN_LASTS: Duration = secs(30);
 pub(crate) const PROOF_BYTES: usize = 16 << 10;
 /// The least time between two uploads on trial, and how many neighbours must pass where a node fails.
 pub(crate) const TRIAL_EVERY: Duration = secs(3);
-pub(crate) const TRIAL_WITNESSES: usize = 2;
+pub(crate) const TRIAL_NEIGHBOURS: usize = 2;
 /// The time between two proofs that all nodes share one store. A node that has failed one tries
 /// again six times as soon.
 pub(crate) const PROVE_EVERY: Duration = secs(30);
 /// The time between two proofs of a node that the store has refused for so long, or that doubts it and is unproven.
 pub(crate) const PROVE_AGAIN_AFTER: Duration = secs(2);
-/// How many neighbours must all see an upload, to stand in for the witnesses.
+/// How many neighbours must all see an upload, to stand in for the verifiers.
 pub(crate) const LOOKERS: usize = 3;
-/// The witnesses are asked for an upload this long after the first neighbour's answer, and then this often.
+/// The verifiers are asked for an upload this long after the first neighbour's answer, and then this often.
 pub(crate) const LOOK_AGAIN_AFTER: Duration = ms(500);
 /// How many nodes' verdicts on the store count.
-pub(crate) const WITNESSES: usize = 5;
+pub(crate) const VERIFIERS: usize = 5;
 /// Actors remember closed streams of letters until old checkpoints are collected, but for no longer than
 /// this. A collection that has stopped for good must not make them grow for ever.
 pub(crate) const LONGEST_WAIT_FOR_COLLECTION: Duration = secs(60 * 60);

@@ -1,4 +1,4 @@
-//! Looks in this node's store for what a witness knows to be in its own.
+//! Looks in this node's store for what a verifier knows to be in its own.
 
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::context::Context;

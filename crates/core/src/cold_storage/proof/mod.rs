@@ -1,16 +1,16 @@
 //! The proof that a node shares one object store with the others.
 //!
 //! A copy of the store has every marker that the original has, so only a fresh write tells them
-//! apart. A node writes a *challenge*. Each *witness* that finds it writes a *receipt*, and the node
+//! apart. A node writes a *challenge*. Each *verifier* that finds it writes a *receipt*, and the node
 //! reads that. It does so when it joins, when its folder is mounted anew, when it and a neighbour disagree on an
 //! upload, and now and then besides.
 //!
 //! Until the proof is made, the node's other requests wait, as they do in an outage. So an unproven
 //! node trims no log, deletes nothing, and calls no object missing.
 //!
-//! A proven witness that has lost the store can say neither yes nor no. It *abstains* if the asker's
+//! A proven verifier that has lost the store can say neither yes nor no. It *abstains* if the asker's
 //! store has the last object that it wrote, and the last challenge and object that it has heard of from others.
-//! Each node therefore leaves its last challenge in the store, until it is recovered. Only witnesses look
+//! Each node therefore leaves its last challenge in the store, until it is recovered. Only verifiers look
 //! for those, since a listing grows with the cluster.
 
 mod look;
@@ -19,7 +19,7 @@ mod probe;
 mod sightings;
 mod trial;
 mod verdict;
-mod witness;
+mod verifier;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,7 +29,7 @@ use self::probe::Probe;
 use self::sightings::Sightings;
 use self::trial::Trials;
 use self::verdict::Verdict;
-use self::witness::Witness;
+use self::verifier::Verifier;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::mail::TICKS_TO_RESEND;
@@ -48,8 +48,8 @@ fn challenge_key(asker: NodeId, number: u32) -> String {
     format!("{PREFIX}{asker}-{number}")
 }
 
-fn receipt_key(asker: NodeId, number: u32, witness: NodeId) -> String {
-    format!("{}-{witness}", challenge_key(asker, number))
+fn receipt_key(asker: NodeId, number: u32, verifier: NodeId) -> String {
+    format!("{}-{verifier}", challenge_key(asker, number))
 }
 
 fn put(cx: &mut Context, key: String) -> RequestId {
@@ -67,7 +67,7 @@ enum Step {
     Resting,
     Writing(RequestId),
     Asking,
-    /// It has a verdict. Until this time, the receipts of slower witnesses may still be stored.
+    /// It has a verdict. Until this time, the receipts of slower verifiers may still be stored.
     Decided(Instant),
     /// It looks for what proofs have left in the store, and then deletes that.
     Listing(RequestId),
@@ -84,13 +84,13 @@ pub(crate) struct Proof {
     began: Instant,
     /// The nodes that were dead by then, so that their last challenges are older than this node's.
     dead_before: BTreeSet<NodeId>,
-    /// The witnesses that were sent this challenge, and when each is asked again.
+    /// The verifiers that were sent this challenge, and when each is asked again.
     asked: BTreeMap<NodeId, Instant>,
     /// The keys that its proofs may have left in the store, each with its challenge's number.
     written: BTreeMap<String, u32>,
     heard: BTreeMap<NodeId, Testimony>,
     receipts: BTreeMap<NodeId, RequestId>,
-    /// For each witness that has named its last writes, the looks that haven't found theirs.
+    /// For each verifier that has named its last writes, the looks that haven't found theirs.
     looks: BTreeMap<NodeId, Vec<Look>>,
     /// The last challenge that it has heard of from a proven node.
     newest: Option<(NodeId, u32)>,
@@ -102,7 +102,7 @@ pub(crate) struct Proof {
     was_outvoted: bool,
     /// Whether it and another node have disagreed on an upload since its last proof began.
     is_disputed: bool,
-    witness: Witness,
+    verifier: Verifier,
     probe: Probe,
     trials: Trials,
     sightings: Sightings,
@@ -128,7 +128,7 @@ impl Proof {
             apart_from: None,
             was_outvoted: false,
             is_disputed: false,
-            witness: Witness::default(),
+            verifier: Verifier::default(),
             probe: Probe::Resting,
             trials: Trials::default(),
             sightings: Sightings::default(),
@@ -143,7 +143,7 @@ impl Proof {
 
     /// Whether the node should wait for the verdict before it opens its log, and so takes actors. A
     /// verdict that is late may be waiting for the end of an outage, or for this very node to help
-    /// declare a witness dead.
+    /// declare a verifier dead.
     pub(crate) fn is_awaited(&self, cx: &Context) -> bool {
         !cx.store.is_proven && !cx.is_past(self.since + cx.config.failure_timeout)
     }
@@ -163,7 +163,7 @@ impl Proof {
     }
 
     /// This node or a neighbour has trouble with the store. That may be an overload, so a proven node
-    /// puts the witnesses to work only for an outage of its own, after which a copy may answer.
+    /// puts the verifiers to work only for an outage of its own, after which a copy may answer.
     pub(crate) fn doubt(&mut self, cx: &mut Context) {
         if !cx.store.is_proven || cx.store.refuses_for(cx.now.instant) > PROVE_AGAIN_AFTER {
             self.due = self.due.min(self.began + PROVE_AGAIN_AFTER);
@@ -197,7 +197,7 @@ impl Proof {
         match message {
             ProofMessage::Challenge { number, is_proven } => {
                 self.newest = is_proven.then_some((from, number)).or(self.newest);
-                self.witness.examine(cx, from, number);
+                self.verifier.examine(cx, from, number);
                 self.name_last_writes(cx, from, number);
             }
             ProofMessage::Doubt => self.doubt(cx),
@@ -243,13 +243,13 @@ impl Proof {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        self.witness.forget_the_dead(cx);
+        self.verifier.forget_the_dead(cx);
         self.last_objects.retain(|it| !is_recovered(cx, it.writer));
 
         match self.step {
             Step::Asking => self.ask(cx),
             Step::Decided(until) if !cx.is_past(until) => {}
-            Step::Decided(_) if verdict::witnesses(cx).contains(&cx.me.id) => {
+            Step::Decided(_) if verdict::verifiers(cx).contains(&cx.me.id) => {
                 let list = ObjectRequest::List { prefix: PREFIX.into() };
                 self.step = Step::Listing(cx.request_for_proof(list));
             }
@@ -273,7 +273,7 @@ impl Proof {
         let is_due = cx.is_past(self.due) || cx.store.was_replaced;
         if !is_busy && is_due && cx.view.member(cx.me.id).is_some() {
             (cx.store.was_replaced, self.is_disputed) = (false, false);
-            // A proven witness must not be outvoted for answering last this time.
+            // A proven verifier must not be outvoted for answering last this time.
             let proven = Vec::from_iter(self.heard.extract_if(.., |_, it| it.is_proven));
             self.forget_answers(cx);
             let unsure = |(node, it)| (node, Testimony { shares: None, ..it });
@@ -284,7 +284,7 @@ impl Proof {
             self.step = Step::Writing(put(cx, challenge_key(cx.me.id, self.number)));
         }
         if cx.store.has_replies() {
-            self.witness.advance(cx);
+            self.verifier.advance(cx);
             self.probe.advance(cx);
             self.take_replies(cx);
         }
@@ -293,20 +293,20 @@ impl Proof {
     fn take_replies(&mut self, cx: &mut Context) {
         match self.step {
             Step::Writing(put) if cx.store.reply(put).is_some() => {
-                // Nodes that have started together must not all come back to the witnesses at once.
+                // Nodes that have started together must not all come back to the verifiers at once.
                 let phase = cx.me.id.0 as f64 / u64::MAX as f64;
                 let part = if self.number == 1 { phase.midpoint(1.0) } else { 1.0 };
                 (self.step, self.due) = (Step::Asking, cx.after(PROVE_EVERY.mul_f64(part)));
                 cx.store.challenge = Some(challenge_key(cx.me.id, self.number));
                 cx.store.last_write.clone_from(&cx.store.challenge);
-                // Its own is newer. A node that is no longer a witness would name the other long after its deletion.
+                // Its own is newer. A node that is no longer a verifier would name the other long after its deletion.
                 self.newest = None;
                 self.ask(cx);
             }
             Step::Asking => {
-                self.receipts.retain(|witness, get| {
+                self.receipts.retain(|verifier, get| {
                     let Some(receipt) = cx.store.reply(*get) else { return true };
-                    self.heard.entry(*witness).or_default().shares = Some(receipt.is_some());
+                    self.heard.entry(*verifier).or_default().shares = Some(receipt.is_some());
                     false
                 });
                 for looks in self.looks.values_mut() {
@@ -319,7 +319,7 @@ impl Proof {
                 self.delete(cx, leftovers(cx, listing, &self.dead_before));
             }
             Step::Deleting(delete) if cx.store.reply(delete).is_some() => {
-                // A slow witness may yet write its receipt.
+                // A slow verifier may yet write its receipt.
                 self.written.retain(|_, number| *number == self.number);
                 self.step = Step::Resting;
             }
@@ -336,16 +336,16 @@ impl Proof {
 
     fn ask(&mut self, cx: &mut Context) {
         let (me, number, is_proven) = (cx.me.id, self.number, cx.store.is_proven);
-        let mut asked = verdict::witnesses(cx);
+        let mut asked = verdict::verifiers(cx);
         if asked.contains(&me) {
             asked.extend(verdict::displaced(cx, &self.heard, &self.abstaining()));
         }
         asked.extend(verdict::stand_ins(cx));
-        for witness in asked.into_iter().filter(|it| *it != me) {
-            if self.asked.get(&witness).is_none_or(|again| cx.is_past(*again)) {
-                self.asked.insert(witness, cx.after(TICK * TICKS_TO_RESEND));
-                self.written.insert(receipt_key(me, number, witness), number);
-                cx.send(witness, Traffic::Proof(ProofMessage::Challenge { number, is_proven }));
+        for verifier in asked.into_iter().filter(|it| *it != me) {
+            if self.asked.get(&verifier).is_none_or(|again| cx.is_past(*again)) {
+                self.asked.insert(verifier, cx.after(TICK * TICKS_TO_RESEND));
+                self.written.insert(receipt_key(me, number, verifier), number);
+                cx.send(verifier, Traffic::Proof(ProofMessage::Challenge { number, is_proven }));
             }
         }
         self.judge(cx);
@@ -391,7 +391,7 @@ fn is_recovered(cx: &Context, node: NodeId) -> bool {
 }
 
 /// What is left of this node's proofs, and of those of recovered nodes that
-/// were `dead_before` its last. A witness may name the challenge of one that died later as the newest. A node that
+/// were `dead_before` its last. A verifier may name the challenge of one that died later as the newest. A node that
 /// the view doesn't know may be new, and in the middle of its proof.
 fn leftovers(
     cx: &Context,

@@ -1,15 +1,15 @@
 //! An upload counts only once other nodes have seen it.
 //!
 //! Nothing tells a node that its bucket's name now leads to a copy. Until its next proof it would store checkpoints
-//! there, and trim the log that has the same turns. The cluster's store is the one that most witnesses have, so an
+//! there, and trim the log that has the same turns. The cluster's store is the one that most verifiers have, so an
 //! upload waits until most of them have seen it, however long that takes. In a large cluster that would be too
 //! much work for so few. There they are asked only if the node's neighbours don't all see it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::verdict::witnesses;
+use super::verdict::verifiers;
 use crate::api::objects::{ObjectError, RequestId};
-use crate::api::tuning::objects::{LOOK_AGAIN_AFTER, LOOKERS, STORE_AWAY_AFTER, WITNESSES};
+use crate::api::tuning::objects::{LOOK_AGAIN_AFTER, LOOKERS, STORE_AWAY_AFTER, VERIFIERS};
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -21,10 +21,10 @@ use crate::time::Instant;
 struct Unseen {
     upload: RequestId,
     key: String,
-    /// The neighbours that may stand in for the witnesses. There are enough of them, or none.
+    /// The neighbours that may stand in for the verifiers. There are enough of them, or none.
     lookers: Vec<NodeId>,
     heard: BTreeMap<NodeId, Sight>,
-    /// When the witnesses are next asked.
+    /// When the verifiers are next asked.
     ask_at: Instant,
 }
 
@@ -46,12 +46,12 @@ impl Sightings {
     pub(super) fn advance(&mut self, cx: &mut Context) {
         for (upload, key) in std::mem::take(&mut cx.store.unseen) {
             let (lookers, heard) = (lookers(cx), BTreeMap::from([(cx.me.id, Sight::Found)]));
-            // A store that is slow for all neighbours is no reason to burden the witnesses.
-            let is_large = cx.view.totals.living > WITNESSES && !lookers.is_empty();
+            // A store that is slow for all neighbours is no reason to burden the verifiers.
+            let is_large = cx.view.totals.living > VERIFIERS && !lookers.is_empty();
             let patience = if is_large { STORE_AWAY_AFTER } else { LOOK_AGAIN_AFTER };
             self.asked += 1;
             let unseen = Unseen { upload, key, lookers, heard, ask_at: cx.after(patience) };
-            let others = if is_large { Vec::new() } else { witnesses(cx) };
+            let others = if is_large { Vec::new() } else { verifiers(cx) };
             unseen.ask(cx, self.asked, others, false);
             self.unseen.insert(self.asked, unseen);
         }
@@ -69,7 +69,7 @@ impl Unseen {
         }
         let has_found = |node: &NodeId| self.heard.get(node) == Some(&Sight::Found);
         let is_seen = (!self.lookers.is_empty() && self.lookers.iter().all(has_found))
-            || are_most(witnesses(cx).iter().map(|it| self.heard.get(it).copied()));
+            || are_most(verifiers(cx).iter().map(|it| self.heard.get(it).copied()));
         if is_seen {
             cx.store.confirm_upload(self.upload);
             cx.wake_now();
@@ -83,7 +83,7 @@ impl Unseen {
             return self.fail(cx, why);
         }
         self.lookers = lookers(cx);
-        self.ask(cx, number, witnesses(cx), true);
+        self.ask(cx, number, verifiers(cx), true);
         self.ask_at = cx.after(LOOK_AGAIN_AFTER);
         true
     }
@@ -104,7 +104,7 @@ impl Unseen {
     }
 }
 
-/// Whether most witnesses have found an object, by what each has said. Half will do if the store fails all the
+/// Whether most verifiers have found an object, by what each has said. Half will do if the store fails all the
 /// others, or one node without the store would stop a cluster of two.
 fn are_most(sights: impl Iterator<Item = Option<Sight>>) -> bool {
     let sights = Vec::from_iter(sights.filter(|it| *it != Some(Sight::Unproven)));
@@ -114,7 +114,7 @@ fn are_most(sights: impl Iterator<Item = Option<Sight>>) -> bool {
 }
 
 /// Those of other zones come first, since a zone's machines may all be led to one copy. A node without the directory
-/// may not know them, and all the witnesses in its view may be gone. Fewer will do if they and this node are most of the cluster.
+/// may not know them, and all the verifiers in its view may be gone. Fewer will do if they and this node are most of the cluster.
 fn lookers(cx: &Context) -> Vec<NodeId> {
     let mut neighbours = Vec::from_iter(cx.pinging().filter(|it| !cx.view.is_dead(*it)));
     let rank = |it: &Member| (!it.is_well(), it.identity().zone == cx.me.zone);
@@ -128,7 +128,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_witness_that_has_found_an_upload_speaks_for_it() {
+    fn only_a_verifier_that_has_found_an_upload_speaks_for_it() {
         use Sight::{Found, Missing, NoStore, Unproven};
         let counts = |said: &[Sight], silent| {
             are_most(said.iter().copied().map(Some).chain(std::iter::repeat_n(None, silent)))

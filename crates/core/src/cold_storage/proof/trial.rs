@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::api::objects::ObjectRequest;
 use crate::api::tuning::limits::{MAX_RUNTIME_BYTES, MAX_STATE_BYTES};
-use crate::api::tuning::objects::{OBJECT_BYTES, PROOF_BYTES, TRIAL_EVERY, TRIAL_WITNESSES};
+use crate::api::tuning::objects::{OBJECT_BYTES, PROOF_BYTES, TRIAL_EVERY, TRIAL_NEIGHBOURS};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
@@ -51,7 +51,7 @@ impl Trials {
             } else if has_passed {
                 *self = Self { next: self.next, ..Self::default() };
             } else {
-                (self.refused, self.is_alone) = (Some(bytes), self.abler.len() >= TRIAL_WITNESSES);
+                (self.refused, self.is_alone) = (Some(bytes), self.abler.len() >= TRIAL_NEIGHBOURS);
                 for node in neighbours.filter(|_| !self.is_alone) {
                     cx.send(node, Traffic::Proof(ProofMessage::TryToStore(bytes)));
                 }

@@ -18,9 +18,9 @@ enum Step {
 
 /// For each asker, the number of its last challenge and how far this node has come with it.
 #[derive(Default)]
-pub(super) struct Witness(BTreeMap<NodeId, (u32, Step)>);
+pub(super) struct Verifier(BTreeMap<NodeId, (u32, Step)>);
 
-impl Witness {
+impl Verifier {
     /// It answers at once, so that a store that hangs for this node alone holds up no other.
     pub(super) fn examine(&mut self, cx: &mut Context, asker: NodeId, number: u32) {
         if self.0.get(&asker).is_none_or(|(last, _)| *last < number) {
