@@ -65,6 +65,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The store](store.md): what a sync costs, and how the disk is laid out. *Partly superseded.*
 - [The object store](objects.md): one try for each request, and a marker that tells a missing object from a missing store. *Partly superseded.*
 - [One store for each cluster](one-store.md): keys that name their cluster, and the proof that nodes see each other's writes.
+- [A stale store](stale-store.md): a node uses the store only while it finds its own last index there.
 - [Worn storage](worn-storage.md): objects that can't be read, a collector that has stopped, and disks that fill.
 - [SlateDB](slatedb.md): why state rests in a thin format of our own.
 - [Refusals](refusals.md): times that break a promise, two machines with one name, and "problems none".

@@ -252,6 +252,11 @@ impl Client {
         self.order_node(node, "drain", &DrainRequest { within_ms }).await
     }
 
+    /// Has the node use an object store that lacks its last checkpoint.
+    pub async fn accept_store(&self, node: &str) -> Answer<()> {
+        self.order_node(node, "accept-store", &()).await
+    }
+
     /// Cancels or ends a drain.
     pub async fn uncordon(&self, node: &str) -> Answer<()> {
         self.order_node(node, "uncordon", &()).await

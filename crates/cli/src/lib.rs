@@ -81,6 +81,8 @@ enum Command {
     Export(export::Export),
     /// Give actors the states that an export has
     Import(import::Import),
+    /// Let nodes use an object store that lacks their last checkpoints, when those are lost for good
+    AcceptStore(commands::accept_store::AcceptStore),
     /// Let a dead node's actors go on without their last turns, when its log is lost for good
     Salvage(salvage::Salvage),
     /// Let the cluster's clock follow machines' clocks that have jumped ahead. This can't be undone
@@ -127,6 +129,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Where(it) => it.run(&access.connect_for_a_view().await?, output).await,
         Command::Move(it) => it.run(&access.connect().await?, output).await,
         Command::Drain(it) => it.run(&access.connect().await?, output).await,
+        Command::AcceptStore(it) => it.run(&access.connect().await?, output).await,
         Command::Uncordon(it) => it.run(&access.connect().await?, output).await,
         Command::Roll(it) => it.run(&access.connect_for_a_view().await?, output).await,
         Command::Quarantine(it) => access.list(async |cluster| it.run(cluster, output).await).await,

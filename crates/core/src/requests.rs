@@ -1,7 +1,8 @@
 //! Requests to the object store, each repeated until the store answers it.
 //!
 //! Until a node has proved that its store is the cluster's, only the requests of that proof leave
-//! it. For all others the store is away, which every part must allow for anyway.
+//! it. For all others the store is away, which every part must allow for anyway. So it is while the store is
+//! *stale*: while a *check* shows that it lacks the node's last index (`cold_storage/proof/last_index.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -17,6 +18,7 @@ use crate::object_layout::ObjectId;
 use crate::time::Instant;
 
 pub(crate) const UNPROVEN: &str = "this node has not proved that it shares the store of the others";
+const STALE: &str = "the store lacks this node's last checkpoint";
 const UNSEEN: &str = "too few other nodes say that they see what this node has stored";
 const NOT_BORROWED: &str = "this node lacks the object store, and no neighbour has read it";
 
@@ -31,8 +33,32 @@ struct Open {
     /// Why the last try failed, and when to make the next unless that is under way.
     failure: Option<String>,
     retry_at: Instant,
-    /// Whether it is an upload that the store has taken, and that waits for others to see it.
-    is_unseen: bool,
+    stage: Stage,
+}
+
+#[derive(Debug, PartialEq)]
+enum Stage {
+    Unanswered,
+    /// An upload that the store has taken. It waits for others to see it, and for a check.
+    Unseen(Mark),
+    /// This reply is no better than the store that gave it, so it waits for a check.
+    Unchecked(Mark, Option<ObjectReply>),
+}
+
+/// A moment, as the number of requests that were made by then.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Mark(u64);
+
+#[derive(Debug, Default)]
+struct Checks {
+    /// Whether the node has an index to check for.
+    has_index: bool,
+    is_stale: bool,
+    /// A check that begins after this is wanted.
+    wanted: Option<Mark>,
+    /// When the last check began that has found the index, and the last that has ended in any way.
+    passed: Mark,
+    tried: Mark,
 }
 
 #[derive(Debug, Default)]
@@ -41,6 +67,7 @@ pub(crate) struct Requests {
     replies: BTreeMap<RequestId, Option<ObjectReply>>,
     made: u64,
     pub(crate) is_proven: bool,
+    checks: Checks,
     /// Whether the store has changed since a proof last began.
     pub(crate) was_replaced: bool,
     /// The key of the last object that it stored, leaving out the receipts of proofs, which others delete.
@@ -81,11 +108,70 @@ impl Requests {
         since: Instant,
     ) -> (RequestId, bool) {
         self.made += 1;
-        let may_go = self.is_proven || !needs_proof;
+        let may_go = self.is_usable() || !needs_proof;
         let retry_at = if may_go { Instant::NEVER } else { since };
-        let open = Open { request, needs_proof, since, failure: None, retry_at, is_unseen: false };
+        let stage = Stage::Unanswered;
+        let open = Open { request, needs_proof, since, failure: None, retry_at, stage };
         self.open.insert(RequestId(self.made), open);
         (RequestId(self.made), may_go)
+    }
+
+    /// Whether more than the requests of proofs may go to the store.
+    pub(crate) fn is_usable(&self) -> bool {
+        self.is_proven && !self.is_stale()
+    }
+
+    pub(crate) fn is_stale(&self) -> bool {
+        self.checks.is_stale
+    }
+
+    /// Asks for a check that begins after the moment which it returns.
+    pub(crate) fn ask_for_check(&mut self) -> Mark {
+        *self.checks.wanted.insert(Mark(self.made))
+    }
+
+    pub(crate) fn wants_check(&self) -> bool {
+        self.is_stale() || self.checks.wanted.is_some_and(|it| it >= self.checks.passed)
+    }
+
+    /// Whether a check that began after this moment has ended, or none is needed.
+    pub(crate) fn has_tried_check(&self, since: Mark) -> bool {
+        !self.checks.has_index || self.checks.tried > since
+    }
+
+    /// Abandons a request of a check that the store has failed.
+    pub(crate) fn abandon_check(&mut self, request: RequestId) {
+        self.abandon(request);
+        self.checks.tried = Mark(request.0);
+    }
+
+    /// Ends the check that began with this `read`. What a stale store has answered is asked again, once it is usable.
+    pub(crate) fn end_check(&mut self, read: RequestId, has_found: bool, now: Instant) {
+        let began = Mark(read.0);
+        (self.checks.tried, self.checks.is_stale) = (self.checks.tried.max(began), !has_found);
+        if !has_found {
+            for open in self.open.values_mut().filter(|it| it.stage != Stage::Unanswered) {
+                (open.stage, open.retry_at) = (Stage::Unanswered, now);
+            }
+            return;
+        }
+        self.checks.passed = began;
+        let has_passed =
+            |it: &Open| matches!(it.stage, Stage::Unchecked(since, _) if began > since);
+        for (id, open) in self.open.extract_if(.., |_, open| has_passed(open)) {
+            if let Stage::Unchecked(_, reply) = open.stage {
+                self.replies.insert(id, reply);
+            }
+        }
+    }
+
+    /// Without an index there is nothing to check, so all that waits for a check passes.
+    pub(crate) fn set_has_index(&mut self, has_index: bool, now: Instant) {
+        self.checks.has_index = has_index;
+        if !has_index {
+            self.made += 1;
+            self.end_check(RequestId(self.made), true, now);
+        }
     }
 
     /// Whether the store has lately answered a read, as one that only refuses uploads does.
@@ -127,7 +213,7 @@ impl Requests {
 
     /// A large actor's read is slow for its size, and gets no hedge.
     pub(crate) fn plan_hedge(&mut self, read: Read, now: Instant) {
-        if self.is_proven && read.2.end - read.2.start <= JOINED_BYTES {
+        if self.is_usable() && read.2.end - read.2.start <= JOINED_BYTES {
             self.hedges_due.push_back((now + HEDGE_AFTER, read));
         }
     }
@@ -184,6 +270,7 @@ impl Requests {
             Err(why @ ObjectError::Replaced) => why.to_string(),
             Err(ObjectError::Missing) if !is_get => "the bucket or folder is missing".into(),
             _ if open.needs_proof && !self.is_proven => UNPROVEN.into(),
+            _ if open.needs_proof && self.checks.is_stale => return open.retry_at = now,
             reply => {
                 self.answered_at = now;
                 if reply == Ok(ObjectReply::Stored) {
@@ -191,9 +278,16 @@ impl Requests {
                 } else if is_get {
                     (self.read_at, self.unreadable_since) = (now, None);
                 }
+                let mark = Mark(self.made);
                 if let (ObjectRequest::Put { key, .. }, true) = (&open.request, open.needs_proof) {
-                    (open.failure, open.is_unseen) = (None, true);
+                    (open.failure, open.stage) = (None, Stage::Unseen(mark));
+                    self.checks.wanted = Some(mark);
                     return self.unseen.push((id, key.clone()));
+                }
+                let may_omit = matches!(reply, Err(_) | Ok(ObjectReply::Listed(_)));
+                if may_omit && open.needs_proof && self.checks.has_index && self.probe != Some(id) {
+                    (open.failure, open.stage) = (None, Stage::Unchecked(mark, reply.ok()));
+                    return self.checks.wanted = Some(mark);
                 }
                 self.open.remove(&id);
                 if self.probe != Some(id) {
@@ -205,11 +299,19 @@ impl Requests {
         if is_get && !open.needs_proof {
             self.unreadable_since.get_or_insert(now);
         }
-        (open.failure, open.retry_at, open.is_unseen) = (Some(failure), now + STORE_RETRY, false);
+        (open.failure, open.retry_at) = (Some(failure), now + STORE_RETRY);
+        open.stage = Stage::Unanswered;
     }
 
     pub(crate) fn is_unseen(&self, id: RequestId) -> bool {
-        self.open.get(&id).is_some_and(|it| it.is_unseen)
+        self.open.get(&id).is_some_and(|it| matches!(it.stage, Stage::Unseen(_)))
+    }
+
+    /// Whether a check has passed since the store took this upload.
+    pub(crate) fn is_checked(&self, id: RequestId) -> bool {
+        let has_passed =
+            |it: &Open| matches!(it.stage, Stage::Unseen(at) if self.checks.passed > at);
+        !self.checks.has_index || self.open.get(&id).is_some_and(has_passed)
     }
 
     /// Ends an upload that is taken to be in the cluster's store.
@@ -222,7 +324,8 @@ impl Requests {
 
     /// The requests to send again.
     pub(crate) fn repeats(&mut self, now: Instant) -> Vec<(RequestId, ObjectRequest)> {
-        let may_go = |open: &Open| self.is_proven || !open.needs_proof;
+        let is_usable = self.is_usable();
+        let may_go = |open: &Open| is_usable || !open.needs_proof;
         let due = self.open.iter_mut().filter(|(_, open)| now >= open.retry_at && may_go(open));
         due.map(|(&id, open)| {
             open.retry_at = Instant::NEVER;
@@ -257,7 +360,8 @@ impl Requests {
     /// Whether requests fail or can't be sent, and none has been answered for a while.
     pub(crate) fn is_down(&self, now: Instant) -> bool {
         let is_stuck = |it: &Open| it.failure.is_some() || (it.needs_proof && !self.is_proven);
-        now > self.answered_at + STORE_AWAY_AFTER && self.open.values().any(is_stuck)
+        self.is_stale()
+            || (now > self.answered_at + STORE_AWAY_AFTER && self.open.values().any(is_stuck))
     }
 
     /// When the store last answered any request.
@@ -295,7 +399,7 @@ impl Requests {
 
     /// For how long it has been asked anything, and has answered nothing.
     pub(crate) fn silent_for(&self, now: Instant) -> Duration {
-        let oldest = self.open.values().find(|it| !it.is_unseen);
+        let oldest = self.open.values().find(|it| it.stage == Stage::Unanswered);
         oldest.map_or(Duration::ZERO, |open| now.since(open.since.max(self.answered_at)))
     }
 
@@ -311,13 +415,14 @@ impl Requests {
         let is_one_step = |it: &&Open| {
             let has_steps =
                 matches!(it.request, ObjectRequest::List { .. } | ObjectRequest::Delete { .. });
-            !(has_steps && self.is_proven)
+            !(has_steps && self.is_usable())
         };
         let oldest = self.open.values().find(is_one_step);
         let waited = oldest.map_or(Duration::ZERO, |it| now.since(it.since));
         let failure = self.open.values().find_map(|open| open.failure.clone());
         let silence = || match self.is_proven {
-            true if oldest.is_some_and(|it| it.is_unseen) => UNSEEN.into(),
+            _ if self.is_stale() => STALE.into(),
+            true if oldest.is_some_and(|it| matches!(it.stage, Stage::Unseen(_))) => UNSEEN.into(),
             true => format!("no answer for {} s", waited.as_secs()),
             false => UNPROVEN.into(),
         };

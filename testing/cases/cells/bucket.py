@@ -3,6 +3,7 @@ has answered it."""
 
 import re
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qs, unquote, urlparse
@@ -121,3 +122,26 @@ BUCKET = (
 
 def on_bucket(count, extra=""):
     return Cluster(count, BUCKET + extra, url="s3://bucket/game")
+
+
+def with_a_copy(reads_take=0):
+    """Returns the bucket's objects, a copy's, and the addresses that are led to the copy."""
+    global stored
+    real, copy, on_copy, request = {}, {}, set(), threading.local()
+
+    class Either:
+        def chosen(self):
+            return copy if request.ip in on_copy else real
+
+        def __getattr__(self, name):
+            return getattr(self.chosen(), name)
+
+        def __setitem__(self, key, value):
+            self.chosen()[key] = value
+
+    def fault(self, kind):
+        request.ip = self.client_address[0]
+        time.sleep(reads_take * (kind == "get"))
+
+    stored, Bucket.fault = Either(), fault
+    return real, copy, on_copy

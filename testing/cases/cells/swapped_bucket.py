@@ -1,33 +1,13 @@
 """The bucket's name leads `swapped` of five running nodes to a copy for 15 s, and each read takes
 `ms`. Those nodes are then restarted on the true bucket."""
 
-import threading
 import time
 
 import bucket
 from common import arg, ip, verdict
 from rig import ADD
 
-real, copy, on_copy, request = {}, {}, set(), threading.local()
-
-
-class Either:
-    def chosen(self):
-        return copy if request.ip in on_copy else real
-
-    def __getattr__(self, name):
-        return getattr(self.chosen(), name)
-
-    def __setitem__(self, key, value):
-        self.chosen()[key] = value
-
-
-def fault(self, kind):
-    request.ip = self.client_address[0]
-    time.sleep(arg("ms", 0) / 1000 * (kind == "get"))
-
-
-bucket.stored, bucket.Bucket.fault = Either(), fault
+real, copy, on_copy = bucket.with_a_copy(arg("ms", 0) / 1000)
 cluster = bucket.on_bucket(5, "")
 keys = range(100)
 assert len(cluster.ask_all(keys, "add", ADD)) == 100

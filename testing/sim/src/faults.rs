@@ -382,6 +382,11 @@ impl World {
             }
             // A node that needs no other replica can be all the cluster that there is.
             Fault::StoreCopy if self.objects.has_copy() || self.plan.config.replicas == 1 => {}
+            Fault::StoreCopy if span.is_multiple_of(2) && self.has_finished_a_checkpoint(host) => {
+                self.objects.share_copy(&[host], Default::default());
+                self.objects.swapped = vec![host];
+                self.totals.count("swaps for a stale store", 1);
+            }
             Fault::StoreCopy => {
                 self.crash(host, span)?;
                 self.objects.copy_for(host);

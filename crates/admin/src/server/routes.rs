@@ -90,6 +90,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/command", post(command).layer(DefaultBodyLimit::max(MAX_IMPORT_BYTES)))
         .route("/v1/nodes/{name}/status", get(node_status))
         .route("/v1/nodes/{name}/connections", post(connections))
+        .route("/v1/nodes/{name}/accept-store", post(accept_store))
         .route("/v1/nodes/{name}/drain", post(drain))
         .route("/v1/nodes/{name}/uncordon", post(uncordon))
         .route("/v1/nodes/{name}/set-clock", post(set_clock))
@@ -308,6 +309,15 @@ async fn drain(
     let within = body.and_then(|it| it.within_ms);
     order(here, name, under(given, within.map_or(Command::Drain, |ms| Command::DrainWithin { ms })))
         .await
+}
+
+async fn accept_store(
+    here: Here,
+    name: Path<String>,
+    Given(given): Given,
+    _: Body<Option<PlainRequest>>,
+) -> Answer<Json<()>> {
+    order(here, name, under(given, Command::AcceptStore)).await
 }
 
 async fn uncordon(

@@ -1,5 +1,6 @@
 //! The subcommands, each with its arguments.
 
+pub(crate) mod accept_store;
 pub(crate) mod actor;
 pub(crate) mod actors;
 pub(crate) mod backup;

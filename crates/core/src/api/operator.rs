@@ -59,6 +59,9 @@ pub enum Command {
     /// Writes to the directory that this node is cordoned, because its disk can't keep that for its
     /// next run, or deletes that after an uncordon. Replies once that is done.
     KeepCordon,
+    /// Has this node use an object store that lacks its last checkpoint, and store its awake actors there anew.
+    /// It does nothing if the store has that checkpoint.
+    AcceptStore,
     /// Cancels or ends a drain, so that the node takes its share again.
     Uncordon,
     /// Sets the cluster's clock forward to this node's wall time.

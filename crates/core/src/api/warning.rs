@@ -73,6 +73,12 @@ pub enum Warning {
          or its mount leads to a copy"
     )]
     OtherStore { others: String },
+    #[error(
+        "its object store lacks its last checkpoint, {key}, so it doesn't use that store, which is \
+         a stale copy or has lost objects; bring the objects back, or if they are lost for good, \
+         run `decant accept-store`"
+    )]
+    StaleStore { key: String },
     #[error("declaring {node} dead, after {silence:?} of silence")]
     DeclaringDead { node: String, silence: Duration },
     #[error("declaring {node} dead, since nothing listens at its address")]

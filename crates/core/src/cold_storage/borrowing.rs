@@ -50,7 +50,7 @@ impl Borrowing {
             BorrowMessage::Read { number, object, start, len } => {
                 let range = Some(start..start.saturating_add(len.min(BORROWED_PIECE_BYTES)));
                 // A node without the store would keep the request until that returns.
-                if cx.store.is_proven && !cx.store.is_lacking {
+                if cx.store.is_usable() && !cx.store.is_lacking {
                     let get = cx.request(ObjectRequest::Get { key: object.key(), range });
                     self.for_others.insert(get, (from, number));
                 } else {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::context::Context;
 use crate::object_layout::Object;
+use crate::requests::Mark;
 
 /// Objects that are being uploaded. Failed uploads are retried until they succeed.
 #[derive(Debug)]
@@ -13,6 +14,8 @@ pub(crate) struct Upload {
     putting: Vec<RequestId>,
     /// The second copies of indexes, which wait for [`put_copies`](Self::put_copies).
     copies: Vec<ObjectRequest>,
+    /// When it asked for the check that keeps it from writing into a stale store.
+    began: Option<Mark>,
 }
 
 impl Upload {
@@ -22,7 +25,7 @@ impl Upload {
             waiting.extend(puts.next());
             copies.extend(puts);
         }
-        Self { waiting, putting: Vec::new(), copies }
+        Self { waiting, putting: Vec::new(), copies, began: None }
     }
 
     /// Lets the copies go, which tell a recovery that the log has committed their checkpoint.
@@ -32,6 +35,13 @@ impl Upload {
 
     /// Returns whether the store has them all.
     pub(crate) fn advance(&mut self, cx: &mut Context) -> bool {
+        if !self.waiting.is_empty() && self.began.is_none() {
+            self.began = Some(cx.store.ask_for_check());
+            cx.wake_now();
+        }
+        if self.began.is_some_and(|it| !cx.store.has_tried_check(it)) {
+            return false;
+        }
         self.putting.retain(|put| !matches!(cx.store.reply(*put), Some(Some(ObjectReply::Stored))));
         while self.putting.len() < cx.config.tuning.objects.puts_at_once
             && let Some(put) = self.waiting.pop_front()

@@ -122,6 +122,11 @@ impl Node {
                 let wall = cx.now.wall;
                 cx.clock.witness(wall);
             }
+            Command::AcceptStore => {
+                if self.proof.accept_store(cx) {
+                    self.host.store_all_anew();
+                }
+            }
             Command::KeepCordon => {
                 self.keep_cordon(ticket);
                 return Ok(None);

@@ -59,7 +59,7 @@ impl IndexRead {
     /// first request, since a store may take seconds over each failure.
     pub(super) fn is_in_vain(&self, cx: &Context) -> bool {
         let is_refused = self.unasked.is_none() && self.is_failing(cx);
-        (is_refused || !cx.store.is_proven) && cx.is_past(self.began + OUTAGE_RULED_OUT)
+        (is_refused || !cx.store.is_usable()) && cx.is_past(self.began + OUTAGE_RULED_OUT)
     }
 
     fn is_failing(&self, cx: &Context) -> bool {

@@ -4,9 +4,9 @@ use decant_core::api::operator::Command;
 
 use super::stage::{A_ROUND, KEEPER, SAVED, Seat, tell, tell_with};
 use crate::agenda::SECOND;
-use crate::check::{Verdict, ensure};
+use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
-use crate::world::World;
+use crate::world::{World, is_index};
 
 /// They own shards before anybody can check their store, and the old nodes drain, so all verifiers are newcomers.
 #[test]
@@ -95,6 +95,139 @@ fn nor_does_it_if_half_of_the_nodes_are_led_to_the_copy() {
 fn nor_does_it_in_a_cluster_whose_verifiers_are_asked_only_in_doubt() {
     let slow = |world: &mut World| world.objects.gets_take = SECOND;
     tell_with(|plan| plan.nodes = 9, |world| swap_with_neighbours(world, 1, slow));
+}
+
+const LACKS_ITS_CHECKPOINT: &str = "its object store lacks its last checkpoint";
+
+/// Three nodes have an actor each, and are all led to a copy that lacks their last checkpoints. Returns a seat at
+/// each of those actors. A fourth actor sleeps, and the copy has it if `has_the_sleeper`.
+fn lead_all_to_a_stale_copy(
+    world: &mut World,
+    has_the_sleeper: bool,
+) -> Result<Vec<Seat>, Violation> {
+    let mut copy = world.objects.copy();
+    world.place(SLEEPER, 0)?;
+    world.put_to_bed(SLEEPER)?;
+    if has_the_sleeper {
+        copy = world.objects.copy();
+    }
+    let mut seats = Vec::new();
+    for host in 0..3 {
+        world.place(host as u32, host)?;
+        seats.push(world.sit_at(host, host as u32)?);
+        world.ask(seats[host], Deed::Resize(5000))?;
+    }
+    world.run_for(A_ROUND)?;
+    world.objects.share_copy(&[0, 1, 2], copy);
+    world.objects.swapped = vec![0, 1, 2];
+    Ok(seats)
+}
+
+const SLEEPER: u32 = 3;
+
+fn three_nodes(plan: &mut crate::Plan) {
+    plan.nodes = 3;
+}
+
+#[test]
+fn nodes_that_are_all_led_to_a_stale_copy_change_nothing_there_and_say_so() {
+    tell_with(three_nodes, |world| {
+        let seats = lead_all_to_a_stale_copy(world, false)?;
+        let before = world.objects.keys_in_copy();
+        let player = world.add_plain_player_at(1);
+        let waiting = world.try_to_sit(player, SLEEPER)?;
+        for _ in 0..10 {
+            seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Resize(500)))?;
+            world.run_for(A_ROUND)?;
+        }
+        ensure!(world.objects.keys_in_copy() == before, Garbage, "the copy has changed");
+        (0..3).try_for_each(|host| world.await_problem(host, LACKS_ITS_CHECKPOINT))?;
+        let problems = world.all_problems()?;
+        ensure!(!problems.contains("missing"), Garbage, "{problems}");
+        world.objects.heal();
+        world.ask(waiting, Deed::Nothing)
+    });
+}
+
+/// The swap comes after the check that precedes an upload. The others are idle, and find the upload in the copy.
+#[test]
+fn an_upload_that_has_gone_into_a_stale_copy_does_not_count() {
+    tell_with(three_nodes, |world| {
+        let copy = world.objects.copy();
+        world.place(SAVED, 0)?;
+        let seat = world.sit_at(1, SAVED)?;
+        world.run_for(A_ROUND)?;
+        world.objects.gets_take = SECOND;
+        world.ask(seat, Deed::Resize(500))?;
+        world.run_for(SECOND / 2)?;
+        world.objects.share_copy(&[0, 1, 2], copy);
+        world.objects.swapped = vec![0, 1, 2];
+        world.run_for(2 * A_ROUND)?;
+        world.power_off(0)?;
+        world.objects.heal();
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+#[test]
+fn a_node_that_restarts_beside_those_does_not_prove_the_copy() {
+    tell_with(three_nodes, |world| {
+        lead_all_to_a_stale_copy(world, true)?;
+        (0..3).try_for_each(|host| world.await_problem(host, LACKS_ITS_CHECKPOINT))?;
+        world.crash(0, SECOND)?;
+        world.objects.swapped = vec![1, 2];
+        world.run_for(40 * SECOND)?;
+        world.await_problem(0, "has not proved")
+    });
+}
+
+/// The original is lost for good. The story's end takes all memory, so the copy must then have every actor.
+#[test]
+fn an_operator_accepts_a_stale_copy_and_the_awake_actors_are_stored_there_anew() {
+    tell_with(three_nodes, |world| {
+        let seats = lead_all_to_a_stale_copy(world, true)?;
+        world.ask(seats[0], Deed::Nothing)?;
+        (0..3).try_for_each(|host| world.await_problem(host, LACKS_ITS_CHECKPOINT))?;
+        world.stand_up(seats[1])?;
+        world.run_for(A_ROUND)?;
+        world.objects.lose_the_original();
+        (0..3).for_each(|host| world.order(host, Command::AcceptStore));
+        world.run_for(A_ROUND)?;
+        let problems = world.all_problems()?;
+        ensure!(problems.is_empty(), Progress, "{problems}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_is_alone_on_a_stale_copy_gives_its_actors_up() {
+    tell(|world| {
+        let copy = world.objects.copy();
+        world.place(SAVED, 0)?;
+        let seat = world.sit_at(1, SAVED)?;
+        world.run_for(A_ROUND)?;
+        world.objects.share_copy(&[0], copy);
+        world.objects.swapped = vec![0];
+        world.ask(seat, Deed::Resize(500))?;
+        world.require_outcast(0)
+    });
+}
+
+#[test]
+fn one_copy_of_its_last_index_is_enough_for_a_node_and_need_not_be_readable() {
+    for is_lost in [true, false] {
+        tell_with(three_nodes, |world| {
+            world.place(SAVED, 0)?;
+            let seat = world.sit_at(0, SAVED)?;
+            world.run_for(A_ROUND)?;
+            let keys = world.objects.stored.keys().filter(|key| is_index(key)).cloned();
+            match is_lost {
+                true => world.objects.stored.retain(|key, _| !key.ends_with("-0")),
+                false => world.objects.unreadable = keys.collect(),
+            }
+            see_an_upload_count(world, seat)
+        });
+    }
 }
 
 #[test]

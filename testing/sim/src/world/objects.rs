@@ -79,6 +79,20 @@ impl Objects {
         self.copies.push((hosts.into(), copy));
     }
 
+    /// The keys of the checkpoints' objects in the last copy.
+    #[cfg(test)]
+    pub(crate) fn keys_in_copy(&self) -> BTreeSet<String> {
+        let keys = self.copies.last().into_iter().flat_map(|(_, copy)| copy.keys());
+        keys.filter(|key| !key.starts_with("proofs/")).cloned().collect()
+    }
+
+    /// The last copy is the only store from now on.
+    #[cfg(test)]
+    pub(crate) fn lose_the_original(&mut self) {
+        let copy = std::mem::take(&mut self.copies).pop().into_iter().flat_map(|(_, copy)| copy);
+        (self.proofs, self.stored) = copy.partition(|(key, _)| key.starts_with("proofs/"));
+    }
+
     pub(crate) fn has_copy(&self) -> bool {
         !self.copies.is_empty()
     }
@@ -88,7 +102,7 @@ impl Objects {
         (self.down_until, self.slow_until, self.flaky_until) = (0, 0, 0);
         (self.fails_gets, self.gets_take, self.puts_take) = (false, 0, 0);
         self.stored.append(&mut self.damaged);
-        (self.copies, self.unreadable, self.undeletable) = Default::default();
+        (self.copies, self.swapped, self.unreadable, self.undeletable) = Default::default();
     }
 
     pub(crate) fn empty_limbo(&mut self) {
@@ -153,6 +167,14 @@ fn serve(
 }
 
 impl World {
+    /// Whether the store shows that. A node begins its second index only after its first counts.
+    pub(crate) fn has_finished_a_checkpoint(&self, host: Host) -> bool {
+        let Some(node) = self.node_on(host) else { return false };
+        let is_its_index =
+            |key: &&String| key.ends_with("-0") && key.contains(&format!("/{node}-"));
+        self.objects.stored.keys().filter(is_its_index).count() > 1
+    }
+
     pub(super) fn request(
         &mut self,
         node: NodeId,
@@ -170,8 +192,12 @@ impl World {
             self.post(host, Event::Object(id, Err(ObjectError::Replaced)));
             return Ok(());
         }
-        // A proof also looks for a verifier's last write. No other read is of a single byte.
-        let is_look = matches!(&request, ObjectRequest::Get { range, .. } if *range == Some(0..1));
+        // A proof also looks for a verifier's last write, and the node's own. No other read is of a single byte.
+        let is_look = match &request {
+            ObjectRequest::Get { range, .. } => *range == Some(0..1),
+            ObjectRequest::List { prefix } => is_index(prefix),
+            _ => false,
+        };
         let is_swapped = self.objects.swapped.contains(&host);
         ensure!(
             is_of_proof(&request) || is_look || is_swapped,

@@ -13,6 +13,7 @@
 //! Each node therefore leaves its last challenge in the store, until it is recovered. Only verifiers look
 //! for those, since a listing grows with the cluster.
 
+mod last_index;
 mod look;
 mod looker;
 mod probe;
@@ -23,6 +24,7 @@ mod verifier;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::last_index::LastIndex;
 use self::look::Look;
 use self::looker::Looker;
 use self::probe::Probe;
@@ -107,6 +109,7 @@ pub(crate) struct Proof {
     trials: Trials,
     sightings: Sightings,
     looker: Looker,
+    last_index: LastIndex,
 }
 
 impl Proof {
@@ -133,6 +136,7 @@ impl Proof {
             trials: Trials::default(),
             sightings: Sightings::default(),
             looker: Looker::default(),
+            last_index: LastIndex::default(),
         }
     }
 
@@ -148,8 +152,15 @@ impl Proof {
         !cx.store.is_proven && !cx.is_past(self.since + cx.config.failure_timeout)
     }
 
-    pub(crate) fn problem(&self) -> Option<Warning> {
-        Some(Warning::OtherStore { others: self.apart_from.clone()? })
+    /// A stale store that the others don't share calls for another address, and not for accepting it.
+    pub(crate) fn problem(&self, cx: &Context) -> Option<Warning> {
+        let other_store = self.apart_from.clone().map(|others| Warning::OtherStore { others });
+        other_store.or_else(|| self.last_index.problem(cx))
+    }
+
+    /// Has the node use a store that lacks its last index. Returns whether the store does.
+    pub(crate) fn accept_store(&mut self, cx: &mut Context) -> bool {
+        self.last_index.give_up(cx)
     }
 
     /// Takes in a peer's last object, and the one that it named `before`. One that it has only just written
@@ -203,7 +214,7 @@ impl Proof {
             ProofMessage::Doubt => self.doubt(cx),
             ProofMessage::TryToStore(bytes) => self.begin_trial(cx, from, bytes),
             ProofMessage::Stored(bytes) => self.trials.hear(from, bytes),
-            ProofMessage::Look { .. } if self.was_outvoted => {}
+            ProofMessage::Look { .. } if self.was_outvoted || cx.store.is_stale() => {}
             ProofMessage::Look { number, key, .. } => self.looker.look(cx, (from, number), key),
             ProofMessage::Seen(number, sight) => {
                 self.is_disputed |= sight == Sight::Missing;
@@ -233,13 +244,17 @@ impl Proof {
 
     /// Its own last write alone would be in every copy that was made since it lost the store.
     fn name_last_writes(&self, cx: &mut Context, asker: NodeId, number: u32) {
-        if cx.store.is_proven && cx.store.refuses_for(cx.now.instant) > STORE_AWAY_AFTER {
+        let keys = if let Some(index) = self.last_index.lacking(cx) {
+            // Its later challenges may be only in the stale store.
+            vec![index]
+        } else if cx.store.is_proven && cx.store.refuses_for(cx.now.instant) > STORE_AWAY_AFTER {
             let newest = self.newest.map(|(node, number)| challenge_key(node, number));
             let object = self.last_objects.last().copied().map(ObjectId::key);
-            let keys = [cx.store.last_write.clone(), newest, object];
-            let keys = keys.into_iter().flatten().collect();
-            cx.send(asker, Traffic::Proof(ProofMessage::LastWrites(number, keys)));
-        }
+            [cx.store.last_write.clone(), newest, object].into_iter().flatten().collect()
+        } else {
+            return;
+        };
+        cx.send(asker, Traffic::Proof(ProofMessage::LastWrites(number, keys)));
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
@@ -263,7 +278,8 @@ impl Proof {
         }
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context) {
+    pub(crate) fn advance(&mut self, cx: &mut Context, last_index: Option<ObjectId>) {
+        self.is_disputed |= self.last_index.advance(cx, last_index);
         self.sightings.advance(cx);
         self.is_disputed |= self.looker.advance(cx);
         if self.is_disputed {
@@ -273,6 +289,7 @@ impl Proof {
         let is_due = cx.is_past(self.due) || cx.store.was_replaced;
         if !is_busy && is_due && cx.view.member(cx.me.id).is_some() {
             (cx.store.was_replaced, self.is_disputed) = (false, false);
+            cx.store.ask_for_check();
             // A proven verifier must not be outvoted for answering last this time.
             let proven = Vec::from_iter(self.heard.extract_if(.., |_, it| it.is_proven));
             self.forget_answers(cx);
@@ -368,7 +385,7 @@ impl Proof {
                 Some(others.iter().map(|it| cx.view.name(*it)).collect::<Vec<_>>().join(", "))
             }
         };
-        if let Some(problem) = self.problem().filter(|_| !had_failed) {
+        if let Some(problem) = self.problem(cx).filter(|_| self.has_failed() && !had_failed) {
             cx.warn(problem);
         }
         self.was_outvoted = self.has_failed() && (self.was_outvoted || cx.store.is_proven);

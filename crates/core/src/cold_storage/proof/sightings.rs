@@ -70,6 +70,9 @@ impl Unseen {
         let has_found = |node: &NodeId| self.heard.get(node) == Some(&Sight::Found);
         let is_seen = (!self.lookers.is_empty() && self.lookers.iter().all(has_found))
             || are_most(verifiers(cx).iter().map(|it| self.heard.get(it).copied()));
+        if is_seen && !cx.store.is_checked(self.upload) {
+            return true;
+        }
         if is_seen {
             cx.store.confirm_upload(self.upload);
             cx.wake_now();

@@ -75,7 +75,7 @@ impl Trials {
         let is_free = self.running.is_none() && cx.is_past(self.next);
         // An object has its usual size, and one more actor at most.
         let could_be_stored = bytes <= (OBJECT_BYTES + MAX_STATE_BYTES + MAX_RUNTIME_BYTES) as u64;
-        if !is_free || !could_be_stored || !cx.store.is_proven || !cx.store.still_stores(now) {
+        if !is_free || !could_be_stored || !cx.store.is_usable() || !cx.store.still_stores(now) {
             return false;
         }
         let parts = (0..bytes as usize).step_by(PROOF_BYTES).map(|start| {

@@ -23,6 +23,9 @@ pub(super) struct Verifier(BTreeMap<NodeId, (u32, Step)>);
 impl Verifier {
     /// It answers at once, so that a store that hangs for this node alone holds up no other.
     pub(super) fn examine(&mut self, cx: &mut Context, asker: NodeId, number: u32) {
+        if cx.store.is_stale() {
+            return testify(cx, asker, number, None);
+        }
         if self.0.get(&asker).is_none_or(|(last, _)| *last < number) {
             let step = Step::Reading(get(cx, challenge_key(asker, number)));
             self.0.insert(asker, (number, step)).into_iter().for_each(|(_, old)| old.stop(cx));
@@ -60,6 +63,10 @@ impl Step {
 
 fn answer(cx: &mut Context, asker: NodeId, (number, step): (u32, Step)) {
     let shares = if let Step::Found(shares) = step { Some(shares) } else { None };
+    testify(cx, asker, number, shares);
+}
+
+fn testify(cx: &mut Context, asker: NodeId, number: u32, shares: Option<bool>) {
     let testimony = Testimony { is_proven: cx.store.is_proven, shares };
     cx.send(asker, Traffic::Proof(ProofMessage::Answer(number, testimony)));
 }

@@ -43,6 +43,8 @@ pub(super) struct Checkpoints {
     awaited_bytes: u64,
     /// The objects of the last index, with their sizes.
     index: Vec<(ObjectId, usize)>,
+    /// Whether the store has lost some of those, so that the next index must do without them.
+    is_index_lost: bool,
     under_way: Option<UnderWay>,
 }
 
@@ -113,7 +115,7 @@ impl Checkpoints {
     }
 
     fn has_changes(&self) -> bool {
-        !self.dirty.is_empty() || !self.changes.is_empty()
+        !self.dirty.is_empty() || !self.changes.is_empty() || self.is_index_lost
     }
 
     fn is_time_for_whole_index(&self, cx: &Context) -> bool {
@@ -143,6 +145,18 @@ impl Storage {
         is_due && it.under_way.is_none() && log.can_cut()
     }
 
+    /// The newest object of the last index. The node names it to the collector until it has a newer one.
+    pub(crate) fn last_index(&self) -> Option<ObjectId> {
+        self.checkpoints.index.last().map(|(object, _)| *object)
+    }
+
+    pub(in crate::host) fn store_all_anew(&mut self, actors: &mut Actors) {
+        self.checkpoints.is_index_lost = true;
+        for id in Vec::from_iter(actors.ids(Range::ALL)) {
+            actors.get_mut(id).into_iter().for_each(|slot| self.upload_anew(id, slot));
+        }
+    }
+
     pub(in crate::host) fn note_letters(&mut self) {
         self.checkpoints.has_seen_letters = true;
     }
@@ -166,7 +180,8 @@ impl Storage {
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let checkpoint = log.next_checkpoint();
         let index = ObjectId { written, writer: cx.me.id, checkpoint, part: 0 };
-        let is_whole = has_changes && it.is_time_for_whole_index(cx);
+        let is_whole = std::mem::take(&mut it.is_index_lost)
+            || (has_changes && it.is_time_for_whole_index(cx));
         let kept = it.index.iter().filter(|_| !is_whole).map(|(object, _)| *object);
         let (batch, record) = log.cut(kept.chain(has_changes.then_some(index)).collect());
         let (left, changes) = (std::mem::take(&mut it.dirty), std::mem::take(&mut it.changes));

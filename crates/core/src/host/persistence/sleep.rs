@@ -32,7 +32,8 @@ impl Slot {
     pub(in crate::host) fn place_to_sleep(&self, cx: &Context) -> Option<Place> {
         let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image())
             && self.snapshot_job == SnapshotJob::None;
-        let first = self.image.only_extent().filter(|_| is_bare)?;
+        // A stale store may lack its image, which is then only in memory.
+        let first = self.image.only_extent().filter(|_| is_bare && !cx.store.is_stale())?;
         Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
     }
 }
