@@ -16,6 +16,6 @@ Hardware doesn't tell the runs apart: a disk or a pod may rightly come back on a
 What would close the first three rows is an operator's word at every restart of most nodes. Losses of power are far likelier than copies, and each would then be an outage until somebody woke up.
 
 Wherever the runs do differ, the copy is refused: if a member answers, if the original's sign in the store changes, if the store lacks a known object, if it has a later checkpoint, or if it has [the mark of a later directory](bugs/an-old-directory-passed-for-the-newest.md).
-The last closes the second row once the original has made one more transaction. [A swapped bucket](bugs/a-swapped-bucket-was-used.md) and [newcomers on a copy](bugs/newcomers-outvoted-the-store.md) were cases in which the runs do differ.
+The last closes the second row once the original has made one more transaction. [A swapped bucket](bugs/a-swapped-bucket-was-used.md), [a stale one](stale-store.md) and [newcomers on a copy](bugs/newcomers-outvoted-the-store.md) were cases in which the runs do differ.
 
-**Tests.** `known_issue_a_clone_that_can_hear_of_no_member_is_refused` and `known_issue_a_copy_that_was_made_as_they_stopped_is_told_from_the_store` are expected to fail. Their neighbours in the same files hold the cases inside it.
+**Tests.** `excluded_a_clone_that_can_hear_of_no_member_is_refused` and `excluded_a_copy_that_was_made_as_they_stopped_is_told_from_the_store` are expected to fail. Their neighbours in the same files hold the cases inside it.

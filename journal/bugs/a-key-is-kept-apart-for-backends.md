@@ -34,4 +34,4 @@ A node can't tell the subject's server, whose one token lacks `backend`, from a 
 
 In the other order, the backend's answer would reach a player past `admit`. Asking `admit` first doesn't help, since the handler may judge by `backend` too, and `Client` is plain data whose reading nobody sees.
 To refuse keys to tokens without `backend` once their subject has had one with it wouldn't help either, since the player may come first.
-So the 504 stays, as the only response that is true in both cases. `known_issue_a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first` shows it.
+So the 504 stays, as the only response that is true in both cases. `excluded_a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first` shows it.

@@ -22,4 +22,4 @@ and `nor_is_a_text_respelled_that_a_later_release_has_logged_in_a_patch`.
 - A game's own `migrate` reads as it pleases. Its old types have no shape.
 - A struct that has dropped an added field loads the states in which that was unused. Nothing stored is lost, and no code can read the field. Refusing them would stop every sleeper of that version.
 - A `null` that an operator once wrote for a unit struct in a message is a `None` if that has become an `Option`. A letter doesn't name the build that it was written for, so both are the same bytes:
-  `known_issue_a_stored_null_for_a_unit_struct_stays_one_if_that_becomes_an_option`.
+  `excluded_a_stored_null_for_a_unit_struct_stays_one_if_that_becomes_an_option`.

@@ -23,7 +23,7 @@ comes one or two seconds after the loss, and that none comes if the holder lacks
 **What stays, and why no fix is possible.** Take two runs. In one, all machines lose power at some moment and start again. In the other they are copied at that moment, the copies start, and the originals reach nothing that the copies reach.
 The copies read the same disks, directory and store in both, so they do the same. In the first they must go on, since a cluster comes back from a loss of power by itself. In the second the originals must go on acknowledging,
 since messages don't need the directory, and their logs need no store for a long time. So one of those two promises has to go before this loss can. Nor does the hardware tell the runs apart: a disk or a pod may rightly come back
-on another machine, and a restored machine can have its old serial number. `known_issue_a_clone_that_can_hear_of_no_member_is_refused` shows it.
+on another machine, and a restored machine can have its old serial number. `excluded_a_clone_that_can_hear_of_no_member_is_refused` shows it.
 
 **Tests.** `a_clone_with_the_address_of_a_running_node_is_refused`, `a_clone_of_a_node_that_only_its_peers_can_hear_is_refused`,
 `a_clone_is_refused_though_no_member_reaches_the_directory` and `a_clone_is_refused_though_it_shares_only_the_object_store_with_the_members`, in `e2e/tests/node/membership.rs`.

@@ -53,7 +53,7 @@ No actor waits, and a player's own messages are still held by all that is kept f
 
 **Test.** `a_reader_is_not_closed_for_what_has_waited_while_its_actors_node_stood_still`.
 
-**What is left, and why.** The limit of three times `retention_bytes` (`known_issue_a_reader_outlasts_a_node_that_is_late_by_many_times_what_its_actor_retains`). Beyond some limit an actor must either wait or drop.
+**What is left, and why.** The limit of three times `retention_bytes` (`excluded_a_reader_outlasts_a_node_that_is_late_by_many_times_what_its_actor_retains`). Beyond some limit an actor must either wait or drop.
 To wait would let one late node stop every room in which it has a listener, for all their other players. A spill to disk only moves the limit, and would have to move with the actor.
 
 **Cost.** After a standstill, a client that doesn't read is closed later too.

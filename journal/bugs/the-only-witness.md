@@ -20,7 +20,7 @@ A tester then set all clocks an hour ahead for a moment. An object of that time 
 
 **What a copy can still do.** It passes if it was made after all those writes, most witnesses were restarted on it, and no proven one reaches the real store. A restart of all nodes
 on it has always passed. What others wrote to the real store in their last seconds is then named as missing, and the runbook says how to copy it.
-Such nodes used to wait, so a second reader listed this as a known issue: `known_issue_a_copy_that_was_made_as_they_stopped_is_told_from_the_store`.
+Such nodes used to wait, so a second reader listed this as a known issue: `excluded_a_copy_that_was_made_as_they_stopped_is_told_from_the_store`.
 No fix tells that copy from the real store, since it has every object that a running node knows of. The only choice is to wait in both cases, which is the bug above, and is far likelier than a copy of the last seconds. Nothing is lost while both stores are kept.
 
 **Tests.** `restarted_nodes_go_on_though_the_last_proven_one_cannot_reach_the_store`, which was an expected failure, and `they_wait_for_it_on_a_copy_that_lacks_its_last_write`. The simulated operator no longer

@@ -403,7 +403,7 @@ fn a_hello_of_another_version_is_refused_with_both_versions() {
 /// No cluster admits that change any more. The bytes don't say whether they are an operator's for the old type, or a `None`.
 #[test]
 #[should_panic(expected = "it has become `None`")]
-fn known_issue_a_stored_null_for_a_unit_struct_stays_one_if_that_becomes_an_option() {
+fn excluded_a_stored_null_for_a_unit_struct_stays_one_if_that_becomes_an_option() {
     #[decant_data::data]
     struct Chest;
     let body = json::decode_body(b"[null]").unwrap();

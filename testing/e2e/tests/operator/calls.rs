@@ -304,7 +304,7 @@ fn a_call_with_a_key_runs_once_though_only_one_token_of_its_subject_has_backend(
 /// The first caller may as well be a player who has a backend's subject.
 #[test]
 #[should_panic(expected = "the backend was told only that its call has run before")]
-fn known_issue_a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first() {
+fn excluded_a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first() {
     let cluster = &Stage::start(crate::plan(3)).unwrap();
     let [first, second] = [false, true].map(|backend| {
         let token = cluster.token("shop", &["*"], backend);

@@ -331,7 +331,7 @@ fn they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it() {
 /// The copy has all that n2 has heard of, and n2 can't read the real store to tell the two apart.
 #[test]
 #[should_panic(expected = "uses a copy of the store")]
-fn known_issue_a_copy_that_was_made_as_they_stopped_is_told_from_the_store() {
+fn excluded_a_copy_that_was_made_as_they_stopped_is_told_from_the_store() {
     tell_with(
         |plan| plan.config.self_emptying = false,
         |world| {

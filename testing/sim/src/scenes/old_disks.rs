@@ -130,7 +130,7 @@ fn disks_that_go_back_by_one_turn_stop_their_actors_if_their_machines_remember_m
 
 #[test]
 #[should_panic(expected = "NothingLost")]
-fn known_issue_disks_that_go_back_by_a_turn_that_only_its_player_has_seen_stop_their_actors() {
+fn excluded_disks_that_go_back_by_a_turn_that_only_its_player_has_seen_stop_their_actors() {
     tell_with(as_in_a_large_fleet, |world| go_back_by_a_turn(world, Sign::None).map(drop));
 }
 
