@@ -37,6 +37,14 @@ impl Examiner {
         Self { settings, secrets, etcd: config.etcd(), objects }
     }
 
+    pub(crate) fn store_warning(&self) -> Option<String> {
+        self.objects.keeps_versions().then(|| {
+            "its bucket gives objects versions, so deleted data stays there and the bucket grows; \
+             turn versioning off, and delete the old versions"
+                .into()
+        })
+    }
+
     pub(crate) async fn run(self) -> Checkup {
         let etcd = async {
             match &self.etcd {

@@ -317,6 +317,6 @@ impl NodeHandle for Admin {
     }
 
     fn warnings(&self) -> Vec<String> {
-        self.findings.warnings()
+        self.findings.warnings().into_iter().chain(self.examiner.store_warning()).collect()
     }
 }

@@ -1,6 +1,7 @@
 //! Single calls to the library, under the cluster's prefix.
 
-use std::{ops::Range, path::PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -26,6 +27,9 @@ pub(crate) struct Backend {
     pub(crate) heads: Patience,
     lists: Patience,
     deletes: Patience,
+    notes: Patience,
+    /// Whether the bucket has given the last upload a version.
+    pub(crate) keeps_versions: Arc<AtomicBool>,
 }
 
 enum Kind {
@@ -52,8 +56,14 @@ impl Backend {
         if !prefix.is_empty() {
             prefix.push('/');
         }
-        let [gets, heads, lists, deletes] = Default::default();
-        Ok(Self { address, kind, prefix, gets, heads, lists, deletes })
+        let ([gets, heads, lists, deletes, notes], keeps_versions) = Default::default();
+        Ok(Self { address, kind, prefix, gets, heads, lists, deletes, notes, keeps_versions })
+    }
+
+    /// The time that one request of each kind gets. It grows when the store has answered late.
+    pub(crate) fn patience(&self) -> Duration {
+        let all = [&self.gets, &self.heads, &self.lists, &self.deletes, &self.notes];
+        all.into_iter().map(Patience::time).sum()
     }
 
     /// The folder, if the store is one.
@@ -66,11 +76,30 @@ impl Backend {
 
     /// One request, however large, so that a crash leaves no unfinished upload in a bucket.
     pub(crate) async fn put(&self, key: &str, parts: Vec<Bytes>) -> Result<(), Error> {
-        self.store().put(&self.path(key)?, parts.into_iter().collect()).await?;
-        match self.folder() {
-            Some(root) => folder::sync_way_to(root, key).await,
-            None => Ok(()),
-        }
+        self.putting(key, parts)?.await
+    }
+
+    /// The same for a few words, with a deadline of its own.
+    pub(crate) async fn put_note(&self, key: &str, text: &'static str) -> Result<(), Error> {
+        self.notes.limit(self.putting(key, vec![text.into()])?).await
+    }
+
+    fn putting(
+        &self,
+        key: &str,
+        parts: Vec<Bytes>,
+    ) -> Result<impl Future<Output = Result<(), Error>> + use<>, Error> {
+        let (store, path, key) = (self.store(), self.path(key)?, key.to_owned());
+        let (folder, keeps_versions) = (self.folder().cloned(), self.keeps_versions.clone());
+        Ok(async move {
+            let version = store.put(&path, parts.into_iter().collect()).await?.version;
+            // A bucket whose versioning is suspended calls every version "null".
+            keeps_versions.store(version.is_some_and(|it| it != "null"), Relaxed);
+            match folder {
+                Some(root) => folder::sync_way_to(&root, &key).await,
+                None => Ok(()),
+            }
+        })
     }
 
     /// Returns once the object's size is known, before its bytes are read.

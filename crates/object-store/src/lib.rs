@@ -23,7 +23,7 @@ mod watermarks;
 
 use std::{
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -152,6 +152,16 @@ impl Objects {
     /// can name.
     pub fn address(&self) -> &str {
         &self.service.backend.address
+    }
+
+    /// The time that requests get, in sum. It grows when the store has answered one of them late.
+    pub fn patience(&self) -> Duration {
+        self.service.backend.patience()
+    }
+
+    /// Whether the bucket gives its objects versions, so that it keeps those that are deleted.
+    pub fn keeps_versions(&self) -> bool {
+        self.service.backend.keeps_versions.load(Ordering::Relaxed)
     }
 
     /// Starts a request. It is tried once, and ends within three seconds, plus a second for each

@@ -58,11 +58,23 @@ impl Marker {
     }
 
     async fn write(self, backend: &Backend) -> Result<(), Error> {
-        promptly(backend.put(&self.key(), vec![TEXT.into()])).await
+        backend.put_note(&self.key(), TEXT).await
+    }
+
+    /// Actors are loaded by ranges of bytes, which some servers get wrong.
+    async fn read_a_range(self, backend: &Backend) -> Result<(), Error> {
+        let read = async { promptly(backend.open(&self.key(), Some(2..8)).await?.bytes()).await };
+        let why = match read.await {
+            Ok(bytes) if bytes == TEXT.as_bytes()[2..8] => return Ok(()),
+            Ok(_) => "it gives other bytes".into(),
+            Err(Error::Unreachable(why)) => why,
+            Err(other) => return Err(other),
+        };
+        Err(Error::Unreachable(format!("a read of a range of bytes fails: {why}")))
     }
 
     async fn remove(self, backend: &Backend) -> Result<(), Error> {
-        promptly(backend.delete(&[self.key()])).await
+        backend.delete(&[self.key()]).await
     }
 
     /// Looks for another cluster's name among the keys that start with `prefix`.
@@ -115,7 +127,7 @@ impl Objects {
         self.run(move |service| async move { marker.remove(&service.backend).await }).await
     }
 
-    /// Checks that the store has the cluster's marker, and that this node may write and delete
+    /// Checks that the store has the cluster's marker, and that this node may write, read and delete
     /// there. `trial` is a number that no other node uses.
     pub async fn verify(&self, marker: Marker, trial: u64) -> Result<(), Error> {
         self.run(move |service| async move {
@@ -127,7 +139,8 @@ impl Objects {
             found?;
             let trial = Marker { proposal: trial, ..marker };
             trial.write(backend).await?;
-            trial.remove(backend).await
+            let read = trial.read_a_range(backend).await;
+            read.and(trial.remove(backend).await)
         })
         .await
     }

@@ -2,7 +2,7 @@
 //!
 //! They lie outside the cluster's home, since a node that can't trust its directory doesn't know that.
 
-use crate::{Error, Objects, lanes::promptly};
+use crate::{Error, Objects};
 
 const WATERMARKS: &str = "_directory/";
 const TEXT: &str = "A Decant cluster's directory has come this far. An older one is refused.\n";
@@ -30,7 +30,7 @@ impl Objects {
         self.run(|service| async move {
             let (backend, key) = (&service.backend, |name| format!("{WATERMARKS}{name}"));
             service.marker()?.find(backend).await?;
-            promptly(backend.put(&key(new), vec![TEXT.into()])).await?;
+            backend.put_note(&key(new), TEXT).await?;
             backend.delete(&Vec::from_iter(old.into_iter().map(key))).await
         })
         .await

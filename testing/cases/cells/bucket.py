@@ -18,6 +18,7 @@ links = set()
 class Bucket(BaseHTTPRequestHandler):
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
     fault, ends_with_empty_token = lambda self, kind: False, False
+    range_status, keeps_versions = 206, False
 
     def setup(self):
         super().setup()
@@ -58,7 +59,9 @@ class Bucket(BaseHTTPRequestHandler):
             "put"
         ):
             stored[self.key()] = body
-            self.answer(200, ETag='"1"')
+            self.answer(
+                200, ETag='"1"', **({"x_amz_version_id": "1"} if self.keeps_versions else {})
+            )
 
     def do_POST(self):
         keys = re.findall("<Key>(.*?)</Key>", self.body().decode())
@@ -103,7 +106,8 @@ class Bucket(BaseHTTPRequestHandler):
         if not (span := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers["Range"] or "")):
             return self.answer(200, data)
         first, last = int(span[1]), min(int(span[2]), len(data) - 1)
-        self.answer(206, data[first : last + 1], Content_Range=f"bytes {first}-{last}/{len(data)}")
+        span = f"bytes {first}-{last}/{len(data)}"
+        self.answer(self.range_status, data[first : last + 1], Content_Range=span)
 
     do_HEAD = do_GET
 

@@ -66,7 +66,7 @@ impl SnapshotStore {
 
     async fn check_access(&self) -> Result<(), StoreError> {
         if self.note.is_none() {
-            return patiently(|| self.objects.check_access()).await;
+            return self.patiently(|| self.objects.check_access()).await;
         }
         // A node that restarts unattended goes on, because nobody would read the error and the
         // cluster needs its disk.
@@ -96,7 +96,7 @@ impl SnapshotStore {
         let note = Note { address: self.objects.address().into(), marker: marker.to_string() };
         if self.note.as_ref() != Some(&note) {
             let trial = random()?;
-            let verified = patiently(|| self.objects.verify(marker, trial)).await;
+            let verified = self.patiently(|| self.objects.verify(marker, trial)).await;
             verified.map_err(|why| self.explain(why))?;
             if let Err(why) = decant_directory::replace_file(&self.note_path, &encode(&note)) {
                 tracing::warn!(%why, "this node will need the object store for its next start");
@@ -114,13 +114,13 @@ impl SnapshotStore {
         if self.note.is_some() {
             return Ok(timeout(NEW_NODE_TRIES_FOR, call()).await.ok().and_then(Result::ok));
         }
-        patiently(call).await.map(Some).map_err(|why| self.explain(why))
+        self.patiently(call).await.map(Some).map_err(|why| self.explain(why))
     }
 
     /// Returns the directory's value, which another node may have written first.
     async fn propose(&self, directory: &Directory, cluster: u64) -> Result<String, Error> {
         let marker = Marker { cluster, proposal: random()? };
-        let proposed = patiently(|| self.objects.propose(marker)).await;
+        let proposed = self.patiently(|| self.objects.propose(marker)).await;
         // No node has ever joined this directory, which may be the empty one that is to replace a lost one.
         if proposed == Err(StoreError::Foreign) {
             directory.erase_memory().await;
@@ -145,6 +145,26 @@ impl SnapshotStore {
             let _ = self.objects.withdraw(marker).await;
         }
         Ok(named)
+    }
+
+    async fn patiently<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<T, StoreError> {
+        let mut until = Instant::now() + NEW_NODE_TRIES_FOR;
+        let mut patience = self.objects.patience();
+        loop {
+            let result = call().await;
+            let before = std::mem::replace(&mut patience, self.objects.patience());
+            // The store's time begins once its address is known, and anew once it has answered late.
+            if Names::of_process().awaits_first_lookup() || patience > before {
+                until = Instant::now() + NEW_NODE_TRIES_FOR;
+            }
+            match result {
+                Err(StoreError::Unreachable(_)) if Instant::now() < until => sleep(RETRY).await,
+                result => return result,
+            }
+        }
     }
 
     fn explain(&self, why: StoreError) -> Error {
@@ -177,21 +197,4 @@ impl SnapshotStore {
 
 fn encode(note: &Note) -> Vec<u8> {
     serde_json::to_vec(note).expect("a note is plain data")
-}
-
-async fn patiently<T, F: Future<Output = Result<T, StoreError>>>(
-    call: impl Fn() -> F,
-) -> Result<T, StoreError> {
-    let mut until = Instant::now() + NEW_NODE_TRIES_FOR;
-    loop {
-        let result = call().await;
-        // The store's time begins once its address is known.
-        if Names::of_process().awaits_first_lookup() {
-            until = Instant::now() + NEW_NODE_TRIES_FOR;
-        }
-        match result {
-            Err(StoreError::Unreachable(_)) if Instant::now() < until => sleep(RETRY).await,
-            result => return result,
-        }
-    }
 }

@@ -314,3 +314,14 @@ fn restarted_nodes_find_a_neighbours_last_index_under_either_key() {
         },
     );
 }
+
+#[test]
+fn a_node_that_cannot_read_the_uploads_of_others_says_why() {
+    tell_with(three_nodes, |world| {
+        world.place(SAVED, 0)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.objects.fails_gets = true;
+        world.ask(seat, Deed::Resize(500))?;
+        world.await_problem(1, "can't read what other nodes have just stored: it gave no answer")
+    });
+}

@@ -3,12 +3,19 @@
 use std::collections::BTreeMap;
 
 use crate::api::objects::{ObjectRequest, RequestId};
-use crate::api::tuning::objects::STORE_AWAY_AFTER;
+use crate::api::tuning::objects::{OUTAGE_RULED_OUT, STORE_AWAY_AFTER};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
 use crate::peer::store::{ProofMessage, Sight};
 use crate::time::Instant;
+
+/// The looks that have failed since one last had an answer. Reads of whole objects may work meanwhile.
+struct Failures {
+    first: Instant,
+    last: Instant,
+    why: String,
+}
 
 #[derive(Default)]
 pub(super) struct Looker {
@@ -16,6 +23,7 @@ pub(super) struct Looker {
     reads: BTreeMap<(NodeId, u64), RequestId>,
     /// When one first failed, if the store has answered no read since.
     failing_since: Option<Instant>,
+    failures: Option<Failures>,
 }
 
 impl Looker {
@@ -30,12 +38,26 @@ impl Looker {
         }
     }
 
+    pub(super) fn problem(&self, cx: &Context) -> Option<String> {
+        let Failures { first, last, why } = self.failures.as_ref()?;
+        (last.since(*first) > STORE_AWAY_AFTER)
+            .then(|| format!("it can't read what other nodes have just stored: {why}"))
+            .filter(|_| !cx.is_past(*last + OUTAGE_RULED_OUT))
+    }
+
     /// Returns whether an object was missing. A read that fails gets no answer, and the asker asks again.
     pub(super) fn advance(&mut self, cx: &mut Context) -> bool {
         let mut has_missed = false;
         self.failing_since.take_if(|since| cx.store.read_at() > *since);
         self.reads.retain(|&question, &mut get| {
-            match cx.store.reply(get) {
+            let reply = cx.store.reply(get);
+            self.failures.take_if(|it| reply.is_some() || cx.is_past(it.last + OUTAGE_RULED_OUT));
+            if let Some(why) = cx.store.failure(get) {
+                let last = cx.now.instant;
+                let first = self.failures.as_ref().map_or(last, |it| it.first);
+                self.failures = Some(Failures { first, last, why: why.into() });
+            }
+            match reply {
                 Some(Some(_)) => answer(cx, question, Sight::Found),
                 Some(None) => {
                     has_missed = true;

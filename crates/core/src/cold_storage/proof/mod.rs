@@ -158,6 +158,11 @@ impl Proof {
         other_store.or_else(|| self.last_index.problem(cx))
     }
 
+    /// Why this node can't vouch for the uploads of others.
+    pub(crate) fn trouble_looking(&self, cx: &Context) -> Option<String> {
+        self.looker.problem(cx)
+    }
+
     /// Has the node use a store that lacks its last index. Returns whether the store does.
     pub(crate) fn accept_store(&mut self, cx: &mut Context) -> bool {
         self.last_index.give_up(cx)
