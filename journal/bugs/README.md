@@ -448,6 +448,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Nodes behind a relay noticed a full etcd late](relays-hid-a-full-etcd.md)
 - [Nodes that stopped during the founding exited with 0, though the founder's log needed them](a-stop-during-the-founding.md)
 - [Nodes that were cut off, and kept etcd, stopped all garbage collection](outcasts-stopped-the-collector.md)
+- [No garbage was collected while nodes came and went](no-garbage-was-collected-while-nodes-came-and-went.md)
 - [Nothing kept an image under 4 GiB](image-over-4-gib.md)
 - [Nothing looked at the state of a large replayed actor](a-replay-was-not-checked.md)
 - [One bad file stopped every actor after a loss of power](one-bad-file-stopped-all-recoveries.md)

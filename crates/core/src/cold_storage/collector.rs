@@ -7,9 +7,10 @@
 //! 2. *Pin* every live member: from now on it forgets no reference.
 //! 3. Write to the directory, and see that write in the view. If the live members at that moment
 //!    are all pinned, then each reference that they had at that moment is held by a pinned node.
+//!    If some have joined meanwhile, pin those too, and write again.
 //! 4. Collect their references, and delete what none has. It can't be referred to again.
 //!
-//! It doesn't need a member that has no actors at that moment, if the node is dead or its log has had none. Whoever sends such a node
+//! It doesn't need a member that has no actors at that moment, if the node is dead or drained, or its log has had none. Whoever sends such a node
 //! a pointer keeps that until a shard's record names the node. So if it is silent, only its own objects are spared.
 //!
 //! A dead node's references are known only to its log. Until it is recovered, the collector spares
@@ -43,6 +44,9 @@ const ROUND: &str = "garbage-round";
 #[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
 struct RoundRecord {
     number: u64,
+    /// How often this round has been written before.
+    #[serde(default)]
+    repeats: u32,
     /// For each dead member, the newest [`ObjectId::written`] in the first listing after its death.
     /// An object with a later one came later, whatever the clocks said.
     spared_until: BTreeMap<NodeId, u32>,
@@ -77,6 +81,8 @@ struct Round {
     needed: BTreeSet<NodeId>,
     bystanders: BTreeSet<NodeId>,
     asked_directly: BTreeSet<NodeId>,
+    /// The bystanders that it has stopped waiting for.
+    excused: BTreeSet<NodeId>,
     /// The members that have answered in this step.
     answered: BTreeSet<NodeId>,
     in_use: BTreeMap<ObjectId, u64>,
@@ -91,8 +97,9 @@ pub(crate) struct Collector {
     round: Option<Round>,
     /// When the last round ended, or the node started.
     rests_since: Option<Instant>,
+    has_had_a_round: bool,
     was_dropped: bool,
-    /// The members that were silent when a round last timed out. It may have been their delegates' fault.
+    /// The members that were silent when a round last timed out, or did without them. It may have been their delegates' fault.
     silent: BTreeSet<NodeId>,
     /// Since when it has had the directory, and no round of a node before it.
     unserved_since: Option<Instant>,
@@ -117,6 +124,7 @@ impl Collector {
         self.follow_deletion(cx);
         self.blankings.pop_if(|it| it.advance(cx));
         let due = *self.rests_since.get_or_insert(cx.now.instant) + self.pause(cx);
+        let is_due = cx.is_past(due) || (!self.has_had_a_round && Self::is_last_round_old(cx));
         self.unserved_since =
             cx.view.reachable.then(|| self.unserved_since.unwrap_or(cx.now.instant));
         // Until a cluster is founded, nobody refers to the objects that it is restored from.
@@ -140,16 +148,24 @@ impl Collector {
             if !self.was_dropped && self.blankings.is_empty() {
                 self.blankings = round.blankings(cx);
             }
+            self.silent.append(&mut round.excused);
+            self.silent.retain(|it| cx.view.member(*it).is_some());
             self.spared_for = std::mem::take(&mut round.dead);
             (self.round, self.rests_since) = (None, None);
-        } else if is_first && cx.is_past(due) && cx.view.reachable && self.deleting.is_none() {
+        } else if is_first && is_due && cx.view.reachable && self.deleting.is_none() {
             self.round = Some(Round::new(cx, self.silent.clone()));
+            self.has_had_a_round = true;
         }
     }
 
     /// A time that the cluster's clock has reached, even if all nodes have stopped since.
     pub(crate) fn time_of_last_round(cx: &Context) -> WallTime {
         cx.view.value::<RoundRecord>(ROUND).unwrap_or_default().time
+    }
+
+    /// A new node doesn't rest first then, since it may be drained before its rest is over.
+    fn is_last_round_old(cx: &Context) -> bool {
+        cx.clock.time() > Self::time_of_last_round(cx) + cx.config.garbage_interval
     }
 
     /// The first active node collects, and a sick one only if all are. A node stands in if those before it
@@ -290,6 +306,7 @@ impl Round {
             needed: BTreeSet::new(),
             bystanders: BTreeSet::new(),
             asked_directly,
+            excused: BTreeSet::new(),
             answered,
             in_use,
             retired,
@@ -298,13 +315,10 @@ impl Round {
     }
 
     fn advance(&mut self, cx: &mut Context, deleting: &mut Option<RequestId>) -> Outcome {
-        let is_late = cx.is_past(self.deadline);
-        let is_excused = |it: &NodeId| {
-            !self.needed.contains(it)
-                && !self.answered.contains(it)
-                && (is_late || cx.view.is_dead(*it))
-        };
-        self.members.retain(|it| !is_excused(it));
+        if matches!(self.step, Step::Pinning) {
+            self.sort_members(cx);
+        }
+        self.excuse_bystanders(cx);
         let (number, all_answered) = (self.record.number, self.answered == self.members);
         match self.step {
             Step::Listing(list) => {
@@ -318,7 +332,9 @@ impl Round {
                 self.ask_all(cx, &GarbageQuestion::Pin(number));
             }
             Step::Pinning if all_answered => {
-                self.deadline = cx.after(ANSWERS_WITHIN);
+                if self.record.repeats == 0 {
+                    self.deadline = cx.after(ANSWERS_WITHIN);
+                }
                 let last = cx.view.entry(ROUND);
                 let write = vec![records::entry(ROUND.into(), &self.record)];
                 self.step = Step::Confirming(cx.submit(Txn { expect: vec![last], write }));
@@ -326,11 +342,12 @@ impl Round {
             Step::Confirming(write) if cx.view.value(ROUND).as_ref() == Some(&self.record) => {
                 cx.writes.abandon(write);
                 self.sort_members(cx);
-                if !self.has_everyone(cx) {
+                if self.has_everyone(cx) {
+                    self.step = Step::Collecting;
+                    self.ask_all(cx, &GarbageQuestion::Collect(number));
+                } else if !self.pin_newcomers(cx) {
                     return Outcome::Dropped;
                 }
-                self.step = Step::Collecting;
-                self.ask_all(cx, &GarbageQuestion::Collect(number));
             }
             Step::Collecting if all_answered => {
                 *deleting = self.finish(cx);
@@ -346,6 +363,33 @@ impl Round {
         } else {
             Outcome::GoesOn
         }
+    }
+
+    /// A drained node may be switched off at any moment, and a wait for it could outlast the collector too.
+    /// So a bystander gets more time than the needed members only if it was silent in an earlier round.
+    fn excuse_bystanders(&mut self, cx: &Context) {
+        let silent = &self.members - &self.answered;
+        let (is_late, has_the_needed) =
+            (cx.is_past(self.deadline), silent.is_disjoint(&self.needed));
+        for node in silent.difference(&self.needed) {
+            let is_last = has_the_needed && !self.asked_directly.contains(node);
+            if is_late || is_last || cx.view.is_dead(*node) {
+                self.members.remove(node);
+                self.excused.insert(*node);
+            }
+        }
+    }
+
+    /// Goes back to step 2 for the living members that aren't pinned. Returns whether there are any.
+    fn pin_newcomers(&mut self, cx: &mut Context) -> bool {
+        let is_wanted = |it: &NodeId| self.needed.contains(it) || !self.excused.contains(it);
+        let unpinned = cx.view.living().filter(|it| !self.members.contains(it));
+        let newcomers = Vec::from_iter(unpinned.filter(is_wanted));
+        let (way, pin) = ([cx.me.id], GarbageQuestion::Pin(self.record.number));
+        newcomers.iter().for_each(|node| delegates::ask(cx, &way, &[*node], &pin));
+        self.members.extend(&newcomers);
+        (self.step, self.record.repeats) = (Step::Pinning, self.record.repeats + 1);
+        !newcomers.is_empty()
     }
 
     /// Names the members that it has waited for in vain.
@@ -383,8 +427,8 @@ impl Round {
         let is_dead = |it: &Member| it.standing == Standing::Dead;
         let awaits_a_recovery = cx.view.members().any(|it| is_dead(it) && cx.view.names(it.id()));
         let is_needed = |it: &Member| {
-            cx.view.names(it.id())
-                || (!is_dead(it) && (awaits_a_recovery || it.record.log_start.is_checkpoint))
+            let has_a_log = it.standing != Standing::Drained && it.record.log_start.is_checkpoint;
+            cx.view.names(it.id()) || (!is_dead(it) && (awaits_a_recovery || has_a_log))
         };
         let those = |needed| cx.view.members().filter(move |it| is_needed(it) == needed);
         [self.needed, self.bystanders] =

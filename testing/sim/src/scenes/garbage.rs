@@ -246,6 +246,33 @@ fn garbage_is_collected_though_the_collector_is_cut_from_a_node() {
     }
 }
 
+/// The oldest node is drained and switched off three times a second, so none lives as long as a collector rests.
+#[test]
+fn garbage_is_collected_however_often_nodes_come_and_go() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.config.rebalance) = (9, true);
+        plan.config.garbage_interval = Config::default().garbage_interval;
+    };
+    tell_with(adjust, |world| {
+        world.put_to_bed(KEEPER)?;
+        world.run_for(A_ROUND)?;
+        let before = BTreeSet::from_iter(world.objects.stored.keys().cloned());
+        for _ in 0..90 {
+            if world.staying().len() >= 9 {
+                world.drain(world.staying()[0]);
+            }
+            let newcomer = world.add_machine();
+            world.start(newcomer);
+            world.run_for(SECOND / 3)?;
+        }
+        let kept = |key: &&String| is_index(key) && world.objects.stored.contains_key(*key);
+        let (left, drains) = (before.iter().filter(kept).count(), world.totals.drains);
+        ensure!(drains > 60, Progress, "the story has had only {drains} drains");
+        ensure!(left == 0, Garbage, "{left} indexes of long gone nodes are left");
+        Ok(())
+    });
+}
+
 /// They keep the directory, so each is declared dead and joins anew, again and again.
 #[test]
 fn garbage_is_collected_though_three_nodes_are_cut_from_all_others() {
