@@ -20,8 +20,7 @@ Logging the copy as an ordinary save needs a race with the worker, whose patch w
 would log a whole large state ten times a second, ahead of every other actor's commits. A fallback that is a patch would need a frozen copy of the last logged state, which each save of every real-time actor would pay for.
 
 **The second fix** turns the rule around: an actor runs ahead only while a fallback could save it. A larger state answers after its save. A short disk has all of the node's actors catch up, by the switch
-that a stopping replica uses. That also saves the turns of an actor that the full log blocks, which had no visit in which to save them. A fallback now has room for two bursts, so that the largest state fits beside
-others' turns, and it may use a disk's reserve as a save does. The stories are `a_state_that_is_too_large_for_a_fallback_shows_only_what_is_saved` and `a_crash_takes_back_nothing_that_was_shown_before_a_short_disk_stopped_the_turns`.
+that a stopping replica uses. That also saves the turns of an actor that the full log blocks, which had no visit in which to save them. A fallback is no longer dropped for lack of room. Its entries wait,
+go into the log a few to a batch, and may use a disk's reserve as a save does. Merely allowing it more room was tried first, and the simulator refused that batch: any fallback of over 2 MiB had broken the bound on batches, and no story had had one. The stories are `a_state_that_is_too_large_for_a_fallback_shows_only_what_is_saved` and `a_crash_takes_back_nothing_that_was_shown_before_a_short_disk_stopped_the_turns`.
 
-**What is left.** A fallback comes up to 350 ms after the slow turn began. A state's size is known only from its last save, so one that grows by over 8 MiB between two saves has none.
-The size also counts the patches since the last snapshot, so a state of 3 MiB that is rewritten all the time sometimes waits for its saves.
+**What is left.** A fallback comes up to 350 ms after the slow turn began. The size of a state counts the patches since the last snapshot, so a state of 3 MiB that is rewritten all the time sometimes waits for its saves.

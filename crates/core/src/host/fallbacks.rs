@@ -25,19 +25,27 @@ impl Host {
         Some(())
     }
 
-    /// Drops it if its visit has ended since, or if the log has no room. Like the save that it stands for, it may
-    /// use a disk's reserve. It has room for a state of one burst, beside one burst of others' turns.
     pub(crate) fn log_fallback(
         &mut self,
         cx: &Context,
         log: &mut Log,
         visit: JobId,
-        entries: &[Bytes],
+        entries: Vec<Bytes>,
     ) {
-        let bytes = log.uncommitted_bytes() + entries.iter().map(Bytes::len).sum::<usize>();
-        let has_room = bytes <= 2 * cx.config.burst_bytes() && !log.has_exhausted_a_disk();
-        if let Some(id) = self.scheduler.actor_of(visit).filter(|_| has_room) {
-            entries.iter().for_each(|entry| self.write_whole(log, id, entry));
+        self.writes.fallbacks.extend(entries.into_iter().map(|entry| (visit, entry)));
+        self.advance_fallbacks(cx, log);
+    }
+
+    /// Logs their entries as the batches have room, and drops those whose visit has ended. Like the save that it
+    /// stands for, a fallback may use a disk's reserve.
+    pub(super) fn advance_fallbacks(&mut self, cx: &Context, log: &mut Log) {
+        while let Some((visit, entry)) = self.writes.fallbacks.pop_front() {
+            let Some(id) = self.scheduler.actor_of(visit) else { continue };
+            let is_in_burst = log.uncommitted_bytes() >= cx.config.burst_bytes();
+            if is_in_burst || !log.has_room_for_bulk() || log.has_exhausted_a_disk() {
+                return self.writes.fallbacks.push_front((visit, entry));
+            }
+            self.write_whole(log, id, &entry);
         }
     }
 }

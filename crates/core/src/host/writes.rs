@@ -13,6 +13,7 @@ use super::{Host, Shard};
 use crate::actor::Report;
 use crate::api::tuning::log::PIECE_BYTES;
 use crate::api::tuning::turns::LARGE_BYTES;
+use crate::api::work::JobId;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, Payload, Piece, Pieces};
@@ -39,6 +40,8 @@ struct Write {
 /// The large payloads under way. They take turns, so that none waits for a larger one.
 #[derive(Default)]
 pub(super) struct Writes {
+    /// The entries of [fallbacks](super::fallbacks) that wait for room, each with the visit that it is for.
+    pub(super) fallbacks: VecDeque<(JobId, Bytes)>,
     queue: VecDeque<Write>,
     begun: u64,
     /// The last of the writes that a checkpoint lets finish first, so that none is restarted twice.
@@ -139,6 +142,7 @@ impl Host {
     }
 
     pub(super) fn advance_writes(&mut self, cx: &mut Context, log: &mut Log) {
+        self.advance_fallbacks(cx, log);
         while log.has_room_for_bulk()
             && let Some(write) = self.writes.queue.pop_front()
         {

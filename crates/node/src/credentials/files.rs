@@ -55,7 +55,7 @@ impl Reload {
                 self.take(part.clone(), since).and(part.check_lines())
             });
             let warning =
-                |why| format!("it keeps its old credentials, and couldn't restart: {why}");
+                |why| format!("it keeps its old credentials, and may fail to restart: {why}");
             self.findings
                 .set(&format!("reload {index}"), outcome.err().map(warning).map(Finding::Warning));
         }

@@ -807,9 +807,28 @@ fn take_a_slow_turn(bytes: u32, crashes: bool) {
 
 #[test]
 fn a_crash_during_a_slow_turn_takes_back_nothing_that_was_shown_long_before() {
-    for (bytes, crashes) in [(100, true), (100_000, true), (100_000, false)] {
+    for (bytes, crashes) in [(100, true), (100_000, true), (100_000, false), (7 << 20, true)] {
         take_a_slow_turn(bytes, crashes);
     }
+}
+
+#[test]
+fn a_state_that_has_outgrown_its_last_save_has_a_fallback_too() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.run_for(SECOND / 2)?;
+        world.ask(seat, Deed::Nothing)?;
+        let before = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. }));
+        world.be_shown(seat, Deed::Resize(9 << 20))?;
+        world.machines[HOME].next_turn_takes = Some(2 * SECOND);
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        world.power_off(HOME)?;
+        world.until_acknowledged(seat)?;
+        let ran = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. })) - before;
+        ensure!(ran == 3, Rewinds, "two messages took {ran} turns");
+        Ok(())
+    });
 }
 
 #[test]
@@ -823,6 +842,7 @@ fn a_state_that_is_too_large_for_a_fallback_shows_only_what_is_saved() {
         let answers = world.answers(seat);
         world.send_from(seat, Deed::Push)?;
         world.until("the answer", |world| world.answers(seat) > answers)?;
+        ensure!(world.is_answered(seat), Rewinds, "the answer came before its save");
         world.machines[HOME].next_turn_takes = Some(2 * SECOND);
         world.send_from(seat, Deed::Nothing)?;
         world.run_for(SECOND)?;

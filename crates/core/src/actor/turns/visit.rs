@@ -45,7 +45,7 @@ pub(crate) struct Visit {
     pub(crate) unsaved: Option<UnsavedTurns>,
     /// Whether a real-time actor may leave turns unsaved.
     pub(crate) may_run_ahead: bool,
-    /// The largest state for which the host can log a fallback. An actor with a larger one leaves no turn
+    /// The largest state of which the host can log a fallback in time. An actor with a larger one leaves no turn
     /// unsaved, since a slow turn would put its save off.
     pub(crate) fallback_bytes: usize,
     /// Whether another thread may write a large snapshot.
