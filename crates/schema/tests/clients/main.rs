@@ -4,6 +4,7 @@
 //! changes that were reported. If a patch may fail to fit, the whole view that the client would then ask for follows it.
 
 mod json;
+mod knots;
 #[path = "../../../data/tests/turns/play.rs"]
 mod play;
 #[path = "../../../data/tests/turns/worlds.rs"]
@@ -301,6 +302,7 @@ fn cpp_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     fs::write(folder.join("game.hpp"), interface().cpp("game")).unwrap();
+    fs::write(folder.join("knots.hpp"), knots::interface().cpp("new")).unwrap();
     fs::write(folder.join("mirror.cpp"), include_str!("mirror.cpp")).unwrap();
     let compile = |compiler: &str, options: &str| {
         let always = "mirror.cpp -Wall -Wextra -Wpedantic -Wconversion -Wshadow -Werror -fno-exceptions -fno-rtti";
@@ -311,7 +313,7 @@ fn cpp_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
     let errors = compile("clang++", "-std=c++20 -fsyntax-only -fno-caret-diagnostics -DMISTAKES");
     let errors = errors.unwrap_err();
     let lines = errors.lines().filter(|it| it.contains(" error: ")).map(|it| it.split(':').nth(1));
-    assert!(lines.eq(["14", "15", "16"].map(Some)), "{errors}");
+    assert!(lines.eq(["15", "16", "17"].map(Some)), "{errors}");
     let sanitized = "-std=c++17 -fsanitize=address,undefined -fno-sanitize-recover -o mirror";
     compile("g++", &format!("{sanitized} -ffunction-sections -Wl,--gc-sections")).unwrap();
     check_mirror(folder, &mut Command::new(folder.join("mirror")), &[]);

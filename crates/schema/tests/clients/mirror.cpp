@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "game.hpp"
+#include "knots.hpp"
 
 void only_compiled(decant::Client& client) {
     auto room = *game::RoomActor::subscribe(client, "7");
@@ -17,6 +18,12 @@ void only_compiled(decant::Client& client) {
 #endif
     room.ask_pay(
         {1}, [](const decant::Outcome<std::uint64_t, std::string>& paid) { std::cout << paid.refusal.value_or(""); });
+}
+
+void only_compiled(new_::KnotActor& knot) {
+    knot.watch([](const new_::View& now, const new_::View& before) { std::cout << (now.class_ == before.class_); });
+    knot.on_closed2([](const new_::Literal& pushed) { std::cout << (pushed < new_::Literal{}); });
+    knot.ask_tie(new_::Json::List{{new_::Json::Null{}}}, nullptr);
 }
 
 void print(const game::All& now, const game::All& before, bool is_first) {
