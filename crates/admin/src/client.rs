@@ -24,11 +24,11 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Cursor, Error, Fleet,
-    GivenOrder, Quarantined, Tail, TurnLine,
+    GivenOrder, Quarantined, Settlement, Tail, TurnLine,
     exchange::{Http, exchange},
     messages::{
         ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, ImportRequest, LiftRequest,
-        MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest, Reports, ReportsRequest,
+        MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest, Reports, ReportsRequest, SettleRequest,
         SubjectRequest, WhereRequest,
     },
     orders,
@@ -42,7 +42,8 @@ type Answer<T> = Result<T, ClientError>;
 /// Talks to one node, and through it to the whole cluster. Clones share their connections.
 ///
 /// A method that changes an actor, a node or a ban gives an [`Order`]. If it can't learn what became of that,
-/// it fails only once the order has expired.
+/// it fails only once the order has expired. A client [`under`](Self::under) an order gives that one and fails at
+/// once, so that its caller can [`settle`](Self::settle) it.
 #[derive(Debug, Clone)]
 pub struct Client {
     http: Http,
@@ -240,6 +241,16 @@ impl Client {
             .await
     }
 
+    /// Learns from each actor whether it has obeyed the order. One that hasn't never will.
+    pub async fn settle(&self, order: Order, actors: &[Address]) -> Answer<Vec<Settlement>> {
+        let (node, mut all) = (self.allowing(ACTOR_TIME), Vec::new());
+        for page in actors.chunks(MOST_ACTORS) {
+            let request = SettleRequest { order, actors: page.to_vec() };
+            all.extend(node.post::<Vec<Settlement>>("/v1/orders/settle", &request).await?);
+        }
+        Ok(all)
+    }
+
     async fn about_actor(&self, verb: &str, actor: &ActorName) -> Answer<()> {
         let request = ActorRequest { actor: actor.clone() };
         self.allowing(ACTOR_TIME).order(&format!("/v1/actors/{verb}"), &request).await
@@ -332,7 +343,10 @@ impl Client {
     }
 
     async fn order<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Answer<T> {
-        self.order_as_of(self.status().await?, path, body).await
+        match self.order {
+            Some(_) => self.post(path, body).await,
+            None => self.order_as_of(self.status().await?, path, body).await,
+        }
     }
 
     /// The node's own clock counts, since it may be drained because that is off.
@@ -350,7 +364,7 @@ impl Client {
         match self.under(given.order).post(path, body).await {
             Err(error) if error.leaves_doubt() => {
                 given.expire().await;
-                Err(error)
+                Err(error.with_advice_to_look())
             }
             answer => answer,
         }

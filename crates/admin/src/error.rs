@@ -70,4 +70,19 @@ impl ClientError {
             _ => false,
         }
     }
+
+    /// Says what to do, if this leaves doubt about an order that no actor can settle.
+    pub(crate) fn with_advice_to_look(mut self) -> Self {
+        if let Self::Unreachable { why, .. }
+        | Self::Stuck(why)
+        | Self::BadAnswer(why)
+        | Self::Refused(Refusal::TimedOut(why)) = &mut self
+        {
+            why.push_str(
+                "\nThe order's outcome is unknown. Look at its target once the cluster has \
+                 answered for 20 s, and repeat the command if need be.",
+            );
+        }
+        self
+    }
 }

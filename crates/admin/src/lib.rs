@@ -23,7 +23,7 @@ pub use messages::{
     BalancerSettings, BanOutcome, BanRequest, Banned, Checkup, Delay, Fleet, Quarantined, Report,
 };
 pub use metrics::Metrics;
-pub use orders::GivenOrder;
+pub use orders::{GivenOrder, Settlement};
 pub use problem::Problem;
 pub use server::{NodeHandle, Options, Reloader, Server, serve_forwarder};
 pub use tls::{Tls, crypto_provider};

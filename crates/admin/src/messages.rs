@@ -8,6 +8,7 @@ use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::Ban,
     operator::{ClusterStatus, Command, NodeStatus, Phase},
+    orders::Order,
 };
 use decant_core::ids::{NodeId, ParkedId};
 use decant_wire::Address;
@@ -196,6 +197,13 @@ pub(crate) struct CommandRequest {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct WhereRequest {
+    pub(crate) actors: Vec<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SettleRequest {
+    pub(crate) order: Order,
     pub(crate) actors: Vec<Address>,
 }
 

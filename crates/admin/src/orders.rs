@@ -1,4 +1,4 @@
-//! How an [`Order`] travels, and how its giver knows that it has expired.
+//! How an [`Order`] travels, and what its giver can learn of its outcome.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use decant_core::{
     },
     time::WallTime,
 };
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use crate::ClientError;
@@ -25,10 +26,36 @@ pub(crate) fn from_header(text: &str) -> Option<Order> {
     Some(Order { id: OrderId(id.parse().ok()?), until: WallTime(until.parse().ok()?) })
 }
 
+/// What has become of an order at one actor.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", tag = "outcome", content = "why")]
+pub enum Settlement {
+    /// It has taken effect.
+    Done,
+    /// It has had no effect, and never will.
+    Void,
+    /// It can take no more effect, but is too old for the actor to tell if it has.
+    Forgotten,
+    /// The actor couldn't be asked, for this reason.
+    Unknown(String),
+}
+
+impl Settlement {
+    pub(crate) fn of<T>(answer: Result<T, ClientError>) -> Self {
+        match answer {
+            Ok(_) => Self::Done,
+            Err(ClientError::Refused(Refusal::Void)) => Self::Void,
+            Err(ClientError::Refused(Refusal::Forgotten)) => Self::Forgotten,
+            Err(why) => Self::Unknown(why.to_string()),
+        }
+    }
+}
+
 /// An order, as its giver keeps it. This machine's wall clock plays no part.
 #[derive(Debug, Clone, Copy)]
 pub struct GivenOrder {
-    pub(crate) order: Order,
+    /// What each of its copies carries.
+    pub order: Order,
     made: Instant,
     lifetime: Duration,
 }
@@ -46,8 +73,8 @@ impl GivenOrder {
         self.made.elapsed() < self.lifetime
     }
 
-    /// Returns once no copy of it can take effect any more.
-    pub async fn expire(&self) {
+    /// Returns once it has expired, unless all machines are paused meanwhile.
+    pub(crate) async fn expire(&self) {
         sleep_until(self.made + Order::time_to_expire(self.lifetime)).await;
     }
 }

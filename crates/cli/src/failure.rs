@@ -13,9 +13,9 @@ Exit codes:
   0    done
   1    failed for another reason
   2    bad arguments, a missing file, or no such node or actor
-  3    no answer from the node
+  3    no answer from the node; an order's outcome is unknown
   4    the admin token is wrong
-  5    refused, or undone
+  5    refused, void or undone
   6    the cluster has a problem
   7    not finished in time; a drain goes on
   130  interrupted; a drain goes on";
@@ -67,6 +67,7 @@ impl From<ClientError> for Failure {
         let kind = match error {
             ClientError::Refused(Refusal::NoSuchActor) => Kind::Usage,
             ClientError::Refused(Refusal::TimedOut(_)) => Kind::TimedOut,
+            ClientError::Refused(Refusal::StillInQuarantine) => Kind::Unhealthy,
             ClientError::Refused(_) => Kind::Refused,
             ClientError::Unauthorized | ClientError::ReadOnly => Kind::Unauthorized,
             ClientError::UnknownNode(_) | ClientError::BadRequest(_) => Kind::Usage,

@@ -17,7 +17,7 @@ use crate::{
     cluster::Access,
     commands::{
         actor, actors, backup, bans, connections, credentials, directory, doctor, drain, export,
-        forward, import, job, parked, roll, salvage, status, top,
+        forward, import, job, order, parked, roll, salvage, status, top,
     },
     failure::{EXIT_CODES, Failure},
     output::Output,
@@ -67,6 +67,9 @@ enum Command {
     Connections(connections::Connections),
     /// List the timers, results and letters whose turns can't run; or retry, return or discard them
     Parked(parked::Parked),
+    /// Settle an order whose command got no answer
+    #[command(subcommand)]
+    Order(order::Command),
     /// Disconnect a subject from every node, and keep it out
     Ban(bans::Ban),
     /// Let a banned subject back in
@@ -137,6 +140,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
             access.list(async |cluster| it.run(cluster, output).await).await
         }
         Command::Parked(it) => it.run(&access.connect().await?, output).await,
+        Command::Order(it) => it.run(&access.connect().await?, output).await,
         Command::Ban(it) => it.run(&access.connect().await?, output).await,
         Command::Unban(it) => it.run(&access.connect_for_a_view().await?, output).await,
         Command::Bans => access.list(async |it| bans::list(it, output).await).await,

@@ -1,7 +1,9 @@
-"""All machines pause as a deletion is on its way, until its command has failed. With still=0 only
-their processes do, so that their clocks run on. With wall=0 the wall clocks stand still too."""
+"""All machines pause as a deletion is on its way, until its command has given up. The order is then
+settled, and the actor must be as that says. With still=0 only the processes pause, so that their
+clocks run on. With wall=0 the wall clocks stand still too."""
 
 import contextlib
+import re
 import socket
 import subprocess as sp
 import threading
@@ -40,12 +42,18 @@ def be_a_proxy():
 
 threading.Thread(target=be_a_proxy, daemon=True).start()
 env = cluster.cli_env() | {"DECANT_ADMIN": "127.0.0.1:7480"}
-code = sp.run([DECANT, "actor", "delete", "cell/1"], env=env, timeout=120, check=False).returncode
-assert code == 3 and paused_at
+line = [DECANT, "actor", "delete", "cell/1"]
+ended = sp.run(line, env=env, timeout=120, check=False, capture_output=True, text=True)
+assert ended.returncode == 3 and paused_at, ended
+advice = re.search(r"outcome is unknown.*\n\s*decant (order settle .*)", ended.stderr)
+assert advice, ended.stderr
 ms = int((time.time() - paused_at[0] - 0.2) * 1000) * arg("still", 1)
 for node in cluster.names:
     cluster.shift_clock(node, ms * arg("wall", 1), slew_ms=-ms)
 cluster.resume(*cluster.names)
+code = next(it for it in (cluster.cli(*advice[1].split())[0] for _ in range(20)) if it != 3)
+outcome = {0: "done", 5: "void"}[code]
 time.sleep(10)
 is_gone = cluster.ask_all([1], "read")[1]["adds"] == 0
-verdict(is_gone, f"The actor was {'deleted' if is_gone else 'kept'} after its command had ended")
+fate = "deleted" if is_gone else "kept"
+verdict(is_gone != (outcome == "done"), f"The actor was {fate}, and its order was {outcome}")

@@ -16,13 +16,16 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::node::{Answer, Node, under, unexpected};
-use crate::{ClientError, messages::ImportRequest};
+use crate::{
+    ClientError, Settlement,
+    messages::{ImportRequest, SettleRequest},
+};
 
 /// A page takes in no further shard once it has this many actors, or has taken this long.
 const PAGE_ACTORS: usize = 500;
 const PAGE_TIME: Duration = Duration::from_secs(1);
 /// Each may take a connection to another node, whose port holds only a few times as many.
-const IMPORTS_AT_ONCE: usize = 128;
+const ACTORS_AT_ONCE: usize = 128;
 /// How many nodes are asked in turn, while the actor keeps moving ahead of the command.
 const MOST_HOPS: u32 = 32;
 /// Nodes learn of a move at different times, and may redirect to each other until all have.
@@ -117,7 +120,15 @@ impl Node {
             .await
             .err()
         };
-        stream::iter(actors).map(import).buffered(IMPORTS_AT_ONCE).collect().await
+        stream::iter(actors).map(import).buffered(ACTORS_AT_ONCE).collect().await
+    }
+
+    pub(super) async fn settle(&self, request: SettleRequest) -> Vec<Settlement> {
+        let settle = async |actor| {
+            let command = Command::Treat(ActorName::Address(actor), Remedy::Settle(request.order));
+            Settlement::of(self.ask_owner(command).await)
+        };
+        stream::iter(request.actors).map(settle).buffered(ACTORS_AT_ONCE).collect().await
     }
 
     pub(super) async fn lift_quarantine(

@@ -31,12 +31,12 @@ use super::{
     node::{Answer, Node, as_status, under, unexpected},
 };
 use crate::{
-    AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined, Tail,
-    TurnLine,
+    AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
+    Settlement, Tail, TurnLine,
     messages::{
         ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, ImportRequest, LiftRequest,
         MAX_IMPORT_BYTES, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
-        PlainRequest, Reports, ReportsRequest, SubjectRequest, WhereRequest,
+        PlainRequest, Reports, ReportsRequest, SettleRequest, SubjectRequest, WhereRequest,
     },
     orders,
     token::{Holder, Scope},
@@ -87,6 +87,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/actors/delete-for-good", post(delete_for_good))
         .route("/v1/actors/parked", post(treat_parked))
         .route("/v1/actors/import", post(import).layer(DefaultBodyLimit::max(MAX_IMPORT_BYTES)))
+        .route("/v1/orders/settle", post(settle))
         .route("/v1/command", post(command).layer(DefaultBodyLimit::max(MAX_IMPORT_BYTES)))
         .route("/v1/nodes/{name}/status", get(node_status))
         .route("/v1/nodes/{name}/connections", post(connections))
@@ -231,12 +232,13 @@ async fn clock() -> Json<u64> {
 }
 
 async fn locate(State(node): Here, Body(body): Body<WhereRequest>) -> Answer<Json<Vec<Location>>> {
-    if body.actors.len() > MOST_ACTORS {
-        return Err(ClientError::BadRequest(format!(
-            "ask for at most {MOST_ACTORS} actors at once"
-        )));
-    }
+    check_count(&body.actors)?;
     node.locate(body.actors).await.map(Json)
+}
+
+fn check_count(actors: &[decant_wire::Address]) -> Answer<()> {
+    let rule = || ClientError::BadRequest(format!("ask for at most {MOST_ACTORS} actors at once"));
+    (actors.len() <= MOST_ACTORS).then_some(()).ok_or_else(rule)
 }
 
 async fn move_actor(
@@ -432,6 +434,16 @@ async fn import(
     let (first, actors) = (body.actors.first().map(|it| it.actor.as_str()), body.actors.len());
     tracing::info!(first, actors, body.replace, "an operator imported actors");
     Json(node.import(body, order).await)
+}
+
+async fn settle(
+    State(node): Here,
+    Body(body): Body<SettleRequest>,
+) -> Answer<Json<Vec<Settlement>>> {
+    check_count(&body.actors)?;
+    let (first, actors) = (body.actors.first().map(|it| it.as_str()), body.actors.len());
+    tracing::info!(first, actors, order = body.order.id.0, "an operator settled an order");
+    Ok(Json(node.settle(body).await))
 }
 
 async fn treat_parked(

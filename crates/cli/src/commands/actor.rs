@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 
 use clap::{Args, Subcommand};
-use decant_admin::{Client, ClientError};
+use decant_admin::Client;
 use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorSummary, ListRequest},
-    operator::Refusal,
     quoting::for_a_shell,
 };
 use indicatif::HumanBytes;
 use serde_json::json;
 
+use super::order::give;
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind},
@@ -79,35 +79,29 @@ impl Operation {
                 output.result(&details, || describe(&details));
                 return Ok(());
             }
-            Self::Resume(One { actor }) => ("resumed", node.resume_actor(&actor).await, actor),
-            Self::Reset(One { actor }) => ("reset", node.reset_actor(&actor).await, actor),
-            Self::Delete { one: One { actor }, for_good: false } => {
-                ("deleted", node.delete_actor(&actor).await, actor)
+            Self::Resume(One { actor }) => {
+                let send = async |node: &Client| node.resume_actor(&actor).await;
+                ("resumed", give(cluster, &actor, send).await, actor)
             }
-            Self::Delete { one: One { actor }, for_good: true } => {
-                ("deleted", node.delete_actor_for_good(&actor).await, actor)
+            Self::Reset(One { actor }) => {
+                let send = async |node: &Client| node.reset_actor(&actor).await;
+                ("reset", give(cluster, &actor, send).await, actor)
+            }
+            Self::Delete { one: One { actor }, for_good } => {
+                let send = async |node: &Client| match for_good {
+                    true => node.delete_actor_for_good(&actor).await,
+                    false => node.delete_actor(&actor).await,
+                };
+                ("deleted", give(cluster, &actor, send).await, actor)
             }
         };
-        changed.map_err(|error| explain(error, &actor, done))?;
+        changed.map_err(|failure| match failure.kind {
+            Kind::Unhealthy => Kind::Unhealthy.because(still_in_quarantine(&actor, done)),
+            _ => failure,
+        })?;
         output.result(&json!({ done: actor }), || format!("{actor} was {done}."));
         Ok(())
     }
-}
-
-fn explain(error: ClientError, actor: &ActorName, done: &str) -> Failure {
-    let advice = match &error {
-        ClientError::Refused(Refusal::StillInQuarantine) => {
-            return Kind::Unhealthy.because(still_in_quarantine(actor, done));
-        }
-        ClientError::Stuck(_) | ClientError::Unreachable { .. } => {
-            format!(
-                "It may have been {done}; `decant actor show {}` will tell.",
-                for_a_shell(actor)
-            )
-        }
-        _ => return error.into(),
-    };
-    Failure::from(error).and(advice)
 }
 
 pub(super) fn still_in_quarantine(actor: impl std::fmt::Display, done: &str) -> String {

@@ -9,10 +9,11 @@ use std::{
 };
 
 use clap::Args;
-use decant_admin::{ClientError, GivenOrder};
+use decant_admin::{ClientError, GivenOrder, Settlement};
 use decant_core::api::{
     dumps::{Dump, Lines, Wanted},
     operator::{Refusal, Standing},
+    orders::Order,
 };
 use decant_wire::Address;
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -20,7 +21,11 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::{actor::still_in_quarantine, export::read_backup};
+use super::{
+    actor::still_in_quarantine,
+    export::read_backup,
+    order::{how_to_settle, is_passing, settle},
+};
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind},
@@ -76,8 +81,8 @@ struct Importer<'a> {
     replace: bool,
     from_backup: bool,
     tally: Tally,
-    /// Whether a copy of this batch's order may be on its way to an actor that hasn't obeyed it.
-    has_stray_copy: bool,
+    /// The lines that their actors have refused, while an earlier try may still be on its way.
+    refused_for_now: Vec<(Line, Refusal)>,
 }
 
 impl Import {
@@ -148,7 +153,7 @@ impl<'a> Importer<'a> {
             replace,
             from_backup: false,
             tally: Tally::default(),
-            has_stray_copy: false,
+            refused_for_now: Vec::new(),
         }
     }
 
@@ -199,7 +204,8 @@ impl<'a> Importer<'a> {
             }
             .await;
             let has_time = given.map_or(began.elapsed() < PATIENCE, |it| it.is_valid());
-            let is_in_doubt = self.has_stray_copy || lines.iter().any(|it| it.is_in_doubt);
+            let is_in_doubt =
+                !self.refused_for_now.is_empty() || lines.iter().any(|it| it.is_in_doubt);
             match &sent {
                 // The link is too slow for that order. It has had no effect on these lines, so another may.
                 Err(ClientError::Refused(Refusal::Expired)) if !is_in_doubt => given = None,
@@ -208,23 +214,55 @@ impl<'a> Importer<'a> {
             }
             sleep(PAUSE).await;
         }
-        let in_doubt = Vec::from_iter(lines.iter().filter(|it| it.is_in_doubt));
-        for Line { number, dump, .. } in &in_doubt {
-            note!("Line {number}: {} may have been imported", dump.actor);
+        let mut unknown = Vec::new();
+        if let Some(given) = given {
+            unknown = self.settle(given.order, &mut lines).await;
         }
-        self.tally.in_doubt += in_doubt.len() as u64;
-        if let Some(order) = given
-            && (std::mem::take(&mut self.has_stray_copy) || !in_doubt.is_empty())
-        {
-            note!("Waiting until a request that got no answer has expired.");
-            order.expire().await;
-        }
-        let first = lines.iter().map(|it| it.number).min().unwrap_or_default();
-        sent.map_err(|why| {
-            let failure =
-                Failure::from(why).and(format!("The lines before {first} are dealt with."));
-            if in_doubt.is_empty() { failure } else { as_unanswered(failure) }
+        let Some(first) = lines.iter().chain(&unknown).map(|it| it.number).min() else {
+            return Ok(());
+        };
+        let failure = sent
+            .map_or_else(Failure::from, |()| Kind::Unreachable.because("a request got no answer"))
+            .and(format!("The lines before {first} are dealt with."));
+        let actors = Vec::from_iter(unknown.into_iter().map(|it| it.dump.actor));
+        Err(match given.filter(|_| !actors.is_empty()) {
+            Some(given) => as_unanswered(failure.and(how_to_settle(given.order, &actors))),
+            None => failure,
         })
+    }
+
+    /// Settles each line of which a try got no answer. Those that are void stay. Returns those that are unknown.
+    async fn settle(&mut self, order: Order, lines: &mut Vec<Line>) -> Vec<Line> {
+        let unanswered = lines.extract_if(.., |it| it.is_in_doubt).map(|line| (line, None));
+        let refused = self.refused_for_now.drain(..).map(|(line, why)| (line, Some(why)));
+        let (open, mut unknown) = (Vec::from_iter(unanswered.chain(refused)), Vec::new());
+        if open.is_empty() {
+            return unknown;
+        }
+        let actors = Vec::from_iter(open.iter().map(|it| it.0.dump.actor.clone()));
+        let mut settled = settle(self.cluster, order, &actors).await.into_iter().flatten();
+        for (line, refusal) in open {
+            match (settled.next(), refusal) {
+                (Some(Settlement::Done), _) => self.tally.imported += 1,
+                (Some(Settlement::Void), Some(why)) => self.count_refusal(&line, why),
+                (Some(Settlement::Void), None) => lines.push(line),
+                _ => {
+                    note!("Line {}: {} may have been imported", line.number, line.dump.actor);
+                    self.tally.in_doubt += 1;
+                    unknown.push(line);
+                }
+            }
+        }
+        unknown
+    }
+
+    fn count_refusal(&mut self, Line { number, dump, .. }: &Line, why: Refusal) {
+        if why == Refusal::ActorExists {
+            note!("Line {number}: {} exists; --replace would reset it", dump.actor);
+            self.tally.existed += 1;
+        } else {
+            self.refuse(*number, format!("{}: {why}", dump.actor));
+        }
     }
 
     async fn new_order(&self, lifetime: Duration) -> Result<GivenOrder, ClientError> {
@@ -271,15 +309,12 @@ impl<'a> Importer<'a> {
                     self.tally.imported += 1;
                     self.tally.in_quarantine += 1;
                 }
-                Some(ClientError::Refused(Refusal::ActorExists)) => {
-                    note!("Line {}: {actor} exists; --replace would reset it", line.number);
-                    self.tally.existed += 1;
-                    self.has_stray_copy |= line.is_in_doubt;
-                }
-                Some(ClientError::Refused(Refusal::BadImport(why))) => {
-                    self.refuse(line.number, format!("{actor}: {why}"));
-                    self.has_stray_copy |= line.is_in_doubt;
-                }
+                Some(ClientError::Refused(
+                    why @ (Refusal::ActorExists | Refusal::BadImport(_)),
+                )) => match line.is_in_doubt {
+                    true => self.refused_for_now.push((line, why)),
+                    false => self.count_refusal(&line, why),
+                },
                 Some(why) => {
                     lines
                         .push(Line { is_in_doubt: line.is_in_doubt || why.leaves_doubt(), ..line });
@@ -297,10 +332,6 @@ fn as_unanswered(failure: Failure) -> Failure {
         Kind::Refused | Kind::TimedOut => Failure { kind: Kind::Unreachable, ..failure },
         _ => failure,
     }
-}
-
-fn is_passing(error: &ClientError) -> bool {
-    !matches!(error, ClientError::Unauthorized | ClientError::ReadOnly | ClientError::BadRequest(_))
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ pub(crate) mod export;
 pub(crate) mod forward;
 pub(crate) mod import;
 pub(crate) mod job;
+pub(crate) mod order;
 pub(crate) mod parked;
 pub(crate) mod roll;
 pub(crate) mod salvage;

@@ -1,17 +1,19 @@
 //! `decant parked`: the inputs whose turns couldn't run, and what to do about them.
 
+use std::{cell::Cell, future::ready};
+
 use clap::{Args, Subcommand};
-use decant_admin::{Client, ClientError};
+use decant_admin::Client;
 use decant_core::api::actors::{ActorName, ListRequest, ParkedAction, ParkedInput, ParkedOrder};
 use decant_core::ids::ParkedId;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
 
-use super::actor::Pages;
+use super::{actor::Pages, order::give};
 use crate::{
     cluster::Cluster,
-    failure::Failure,
+    failure::{Failure, Kind},
     output::{Output, count, time},
 };
 
@@ -82,30 +84,37 @@ impl Parked {
         };
         let (node, order) =
             (&cluster.entry, ParkedOrder { action, only: id.map(ParkedId), earlier_lives });
-        let (is_for_all, mut treated, mut failed, mut first) = (actors.all, 0, 0, None);
-        for_each_page(node, actors.actor, async |actors| {
-            let orders = stream::iter(&actors).map(|actor| node.treat_parked(actor, order));
+        let (mut treated, mut failures, is_over) = (0, Vec::new(), Cell::new(false));
+        let listed = for_each_page(node, actors.actor, async |actors| {
+            let treat =
+                |it| give(cluster, it, async move |node| node.treat_parked(it, order).await);
+            // Those under way are awaited in any case, since each may have to be settled.
+            let orders = stream::iter(&actors).take_while(|_| ready(!is_over.get())).map(treat);
             let mut outcomes = orders.buffered(AT_ONCE);
             while let Some(outcome) = outcomes.next().await {
                 match outcome {
                     Ok(()) => treated += 1,
-                    // One actor that is stopped or busy must not keep the order from the rest.
-                    Err(error @ ClientError::Refused(_)) if is_for_all => {
-                        failed += 1;
-                        first.get_or_insert(error);
+                    Err(failure) => {
+                        // One actor that is stopped or busy must not keep the order from the rest.
+                        if !matches!(failure.kind, Kind::Refused | Kind::Usage | Kind::TimedOut) {
+                            is_over.set(true);
+                        }
+                        failures.push(failure);
                     }
-                    Err(error) => return Err(error.into()),
                 }
             }
-            Ok(true)
+            Ok(!is_over.get())
         })
-        .await?;
-        if let Some(error) = first {
-            return Err(Failure::from(error).and(format!(
-                "Actors at which the order failed: {}. Others that were given it: {}. `decant parked` shows what is left.",
-                count(failed),
-                count(treated)
-            )));
+        .await;
+        let failed = count(failures.len() as u64);
+        if let Some(failure) = failures.into_iter().chain(listed.err()).reduce(with_doubts_of) {
+            return Err(match actors.all {
+                false => failure,
+                true => failure.and(format!(
+                    "Actors at which the order failed: {failed}. Others that were given it: {}. `decant parked` shows what is left.",
+                    count(treated)
+                )),
+            });
         }
         output.result(&json!({ "actors": treated }), || {
             format!(
@@ -114,6 +123,14 @@ impl Parked {
             )
         });
         Ok(())
+    }
+}
+
+/// One refusal stands for all, but each order without an answer must be named.
+fn with_doubts_of(first: Failure, other: Failure) -> Failure {
+    match other.kind {
+        Kind::Refused | Kind::Usage => first,
+        kind => Failure { kind, ..first.and(other.error.unwrap_or_default()) },
     }
 }
 

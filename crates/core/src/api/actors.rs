@@ -69,6 +69,9 @@ pub enum Remedy {
     Parked(ParkedOrder),
     /// Gives it a state, and creates it if need be.
     Import(std::sync::Arc<super::dumps::Import>),
+    /// Succeeds if the actor has obeyed this order. Otherwise it never will, and refuses with
+    /// [`Void`](super::operator::Refusal::Void).
+    Settle(Order),
 }
 
 /// A remedy, and the order that it came with.
@@ -167,7 +170,7 @@ impl Remedy {
         match self {
             Self::Reset | Self::Delete | Self::DeleteForGood => true,
             Self::Import(import) => import.replace,
-            Self::Resume | Self::Parked(_) => false,
+            Self::Resume | Self::Parked(_) | Self::Settle(_) => false,
         }
     }
 }

@@ -151,6 +151,10 @@ pub enum Refusal {
     TimedOut(String),
     #[error("the order had expired when it came")]
     Expired,
+    #[error("the order is void: it has had no effect, and never will")]
+    Void,
+    #[error("the order can take no more effect, but is too old for its actor to tell if it has")]
+    Forgotten,
     #[error("an order may be valid for a day at most")]
     ExpiresTooLate,
     #[error(

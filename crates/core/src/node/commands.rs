@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Node, Stop, status};
-use crate::api::actors::OrderedRemedy;
+use crate::api::actors::{OrderedRemedy, Remedy};
 use crate::api::backup::BackupOrder;
 use crate::api::operator::{Command, Phase, Refusal, Reply, Ticket};
 use crate::api::orders::Order;
@@ -85,6 +85,9 @@ impl Node {
             Command::Treat(..)
                 if order.is_some_and(|it| it.until > cx.clock.time() + LONGEST_ORDER) =>
             {
+                return Err(Refusal::ExpiresTooLate);
+            }
+            Command::Treat(_, Remedy::Settle(it)) if it.until > cx.clock.time() + LONGEST_ORDER => {
                 return Err(Refusal::ExpiresTooLate);
             }
             Command::Treat(actor, remedy) => {

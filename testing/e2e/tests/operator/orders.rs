@@ -5,12 +5,13 @@ use std::{
     io::{self, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     os::unix::fs::symlink,
+    process::Child,
     sync::mpsc,
     thread,
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use decant::Actor;
 use decant_admin::{ClientError, GivenOrder};
 use decant_core::api::{
@@ -111,8 +112,12 @@ fn an_import_names_an_actor_that_existed_though_its_node_has_just_died() -> Resu
     has(&importing.exits_with(5)?, "player/0 exists")
 }
 
-/// Passes requests on to a node, but keeps a `POST` and breaks its connection.
-fn keep_an_order(node: SocketAddr) -> Result<(SocketAddr, mpsc::Receiver<Vec<u8>>)> {
+/// Passes requests on to a node, but gives each that `begins` so to `take`, and then breaks its connection.
+fn catch_requests<T: Send + 'static>(
+    node: SocketAddr,
+    begins: &'static str,
+    take: impl Fn(Vec<u8>) -> T + Copy + Send + 'static,
+) -> Result<(SocketAddr, mpsc::Receiver<T>)> {
     let (listener, (keep, kept)) = (TcpListener::bind("127.0.0.1:0")?, mpsc::channel());
     let address = listener.local_addr()?;
     thread::spawn(move || {
@@ -124,10 +129,10 @@ fn keep_an_order(node: SocketAddr) -> Result<(SocketAddr, mpsc::Receiver<Vec<u8>
                 thread::spawn(move || io::copy(&mut answers, &mut back));
                 while let length @ 1.. = command.read(&mut bytes)? {
                     let mut request = bytes[..length].to_vec();
-                    if request.starts_with(b"POST") {
+                    if request.starts_with(begins.as_bytes()) {
                         command.set_read_timeout(Some(Duration::from_secs(1)))?;
                         let _ = command.read_to_end(&mut request);
-                        keep.send(request)?;
+                        let _ = keep.send(take(request));
                         return Ok(command.shutdown(Shutdown::Both)?);
                     }
                     node.write_all(&request)?;
@@ -139,38 +144,123 @@ fn keep_an_order(node: SocketAddr) -> Result<(SocketAddr, mpsc::Receiver<Vec<u8>
     Ok((address, kept))
 }
 
+/// Runs a command whose requests are kept if they begin so.
+fn begin(
+    cluster: &Cluster,
+    line: &str,
+    begins: &'static str,
+) -> Result<(Child, mpsc::Receiver<Vec<u8>>)> {
+    let (address, kept) = catch_requests(cluster.admin_address("n1"), begins, |request| request)?;
+    Ok((decant(cluster, &format!("{line} --admin {address}")).spawn()?, kept))
+}
+
+/// Gives a node a request that was kept, and returns its answer.
+fn deliver(node: SocketAddr, request: &[u8]) -> Result<String> {
+    let (mut late, mut answer) = (TcpStream::connect(node)?, [0; 4096]);
+    let mut heard = String::new();
+    late.write_all(request)?;
+    while !["}", "]", "null"].iter().any(|end| heard.ends_with(end))
+        && let length @ 1.. = late.read(&mut answer)?
+    {
+        heard += str::from_utf8(&answer[..length])?;
+    }
+    Ok(heard)
+}
+
+/// The command line with which a command says that its order is settled.
+fn advice_in(said: &str) -> Result<String> {
+    has(said, "outcome is unknown")?;
+    let line = said.lines().find_map(|it| it.trim().strip_prefix("decant order settle"));
+    Ok(format!("order settle{}", line.with_context(|| format!("no advice is in: {said}"))?))
+}
+
 #[test]
-fn no_order_takes_effect_after_its_command_has_ended() -> Result<()> {
+fn no_order_about_a_node_or_a_ban_takes_effect_after_its_command_has_ended() -> Result<()> {
     let cluster = &Stage::start(Plan { tls: false, ..league(4) })?;
     import(cluster, "", line_of(0))?.exits_with(0)?;
-    let node = cluster.admin_address("n1");
-    let begin = |line: &str| {
-        let (address, kept) = keep_an_order(node)?;
-        anyhow::Ok((decant(cluster, &format!("{line} --admin {address}")).spawn()?, kept))
-    };
+    let lines = ["move player/0 n3", "ban eve", "unban eve", "uncordon n2"];
+    for begun in lines.map(|line| begin(cluster, line, "POST")) {
+        let (command, kept) = begun?;
+        has(&command.exits_with(3)?, "outcome is unknown")?;
+        has(&deliver(cluster.admin_address("n1"), &kept.try_recv()?)?, "the order had expired")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_order_takes_effect_after_its_command_has_reported_it_void() -> Result<()> {
+    let cluster = &Stage::start(Plan { tls: false, ..league(4) })?;
+    import(cluster, "", line_of(0))?.exits_with(0)?;
     let lines = [
         "actor reset player/0",
         "actor delete player/0",
         "actor delete --for-good player/0",
         "parked discard player/0",
-        "move player/0 n3",
-        "ban eve",
-        "unban eve",
-        "uncordon n2",
+        "actor delete player/1",
     ];
-    for begun in lines.map(begin) {
-        let ((command, kept), mut answer) = (begun?, [0; 4096]);
-        command.exits_with(3)?;
-        let (mut late, mut heard) = (TcpStream::connect(node)?, String::new());
-        late.write_all(&kept.try_recv()?)?;
-        while !heard.ends_with('}')
-            && let length @ 1.. = late.read(&mut answer)?
-        {
-            heard += str::from_utf8(&answer[..length])?;
-        }
-        has(&heard, "the order had expired")?;
+    let mut requests = Vec::new();
+    for begun in lines.map(|line| begin(cluster, line, "POST /v1/actors")) {
+        let (command, kept) = begun?;
+        has(&command.exits_with(5)?, "the order is void")?;
+        requests.push(kept.try_recv()?);
     }
-    check!(credit(cluster, 0, 0)? == 1000, "its state has changed")
+    // This actor comes into being only after its deletion has become void.
+    import(cluster, "", line_of(1))?.exits_with(0)?;
+    cluster.displace(&Player::at(0))?;
+    for request in requests {
+        has(&deliver(cluster.admin_address("n1"), &request)?, "the order is void")?;
+    }
+    check!([credit(cluster, 0, 0)?, credit(cluster, 1, 0)?] == [1000; 2], "a state has changed")
+}
+
+#[test]
+fn a_command_whose_answer_is_lost_learns_that_its_order_is_done() -> Result<()> {
+    let cluster = &Stage::start(Plan { tls: false, ..league(4) })?;
+    import(cluster, "", line_of(0))?.exits_with(0)?;
+    let node = cluster.admin_address("n1");
+    let (address, answers) = catch_requests(node, "POST /v1/actors", move |it| deliver(node, &it))?;
+    let command = decant(cluster, &format!("actor delete player/0 --admin {address}")).spawn()?;
+    has(&answers.recv()??, "200 OK")?;
+    has(&command.exits_with(0)?, "player/0 was deleted")?;
+    check!(parse(&decant(cluster, "export").exits_with(0)?)?.is_empty(), "it is still there")
+}
+
+#[test]
+fn an_order_with_an_unknown_outcome_is_settled_as_it_has_fallen_out() -> Result<()> {
+    let cluster = &Stage::start(Plan { tls: false, ..league(4) })?;
+    import(cluster, "", line_of(0) + &line_of(1))?.exits_with(0)?;
+    let [done, void] =
+        [0, 1].map(|it| begin(cluster, &format!("actor delete player/{it}"), "POST"));
+    let (done, void) = (done?, void?);
+    has(&deliver(cluster.admin_address("n1"), &done.1.recv()?)?, "200 OK")?;
+    let [settle_done, settle_void] = [done.0, void.0].map(|it| advice_in(&it.exits_with(3)?));
+    let (settle_done, settle_void) = (settle_done?, settle_void?);
+    has(&decant(cluster, &settle_void).exits_with(5)?, "player/1  void")?;
+    has(&deliver(cluster.admin_address("n1"), &void.1.recv()?)?, "the order is void")?;
+    for number in [0, 1] {
+        cluster.crash_owner(&Player::at(number))?;
+        has(&decant(cluster, &settle_done).exits_with(0)?, "player/0  done")?;
+        let rows = decant(cluster, &format!("{settle_void} --json")).json(5)?;
+        assert_eq!(rows, json!([{ "actor": "player/1", "outcome": "void" }]));
+    }
+    assert_eq!(parse(&decant(cluster, "export").exits_with(0)?)?, parse(&line_of(1))?);
+    has(&decant(cluster, "order settle 7-1 player/1").exits_with(1)?, "forgotten")?;
+    has(&decant(cluster, "order settle 7 player/1").exits_with(2)?, "two numbers")
+}
+
+#[test]
+fn an_import_that_cannot_settle_its_lines_says_how_to() -> Result<()> {
+    let plan = Plan { store: StoreKind::S3, ..league(3) };
+    let cluster = &Stage::start(plan.with(&crate::HASTE))?;
+    import(cluster, "", line_of(0))?.exits_with(0)?;
+    decant(cluster, "actor call player/0 credit {\"gems\":1}").exits_with(0)?;
+    await_sleep(cluster, &Player::at(0))?;
+    cluster.store().pause()?;
+    let said = import(cluster, "--replace", line_of(0) + &line_of(1))?.exits_with(3)?;
+    has(&said, "Imported 1 actors")?;
+    cluster.store().resume()?;
+    eventually(|| has(&decant(cluster, &advice_in(&said)?).exits_with(5)?, "player/0  void"))?;
+    check!(credit(cluster, 0, 0)? == 1001, "it was imported")
 }
 
 #[test]

@@ -20,7 +20,7 @@ use crate::time::WallTime;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Receipts {
-    /// The operators' orders that it has obeyed.
+    /// The operators' orders that it has obeyed, and [those that are void](Order::as_void).
     pub(in crate::actor) orders: Vec<Order>,
     /// When each of the [asks that run once](once) has run.
     asks: BTreeMap<u64, WallTime>,
@@ -42,7 +42,7 @@ impl Receipts {
 
     /// An ask is forgotten as a closed stream is, unless a salvage has come in that time.
     pub(in crate::actor) fn sweep(&mut self, setup: &Setup, now: WallTime) {
-        self.orders.retain(|it| !it.has_expired_for_all(now));
+        self.orders.retain(|it| !it.is_to_be_forgotten(now));
         self.asks.retain(|_, &mut ran| {
             let may_come_again = setup.keeps_closed_streams
                 || now < ran + setup.session_timeout

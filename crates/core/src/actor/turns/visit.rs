@@ -256,8 +256,10 @@ impl Visit {
             None => Box::new(restored.ok_or(DataError::Inconsistent("its image is missing"))?),
             Some(mut actor) => {
                 actor.follow(runner, &self.followed)?;
+                let order = self.remedy.as_ref().and_then(|it| it.order);
+                let resumes = self.resumes() && actor.outcome_if_spent(order, self.time).is_none();
                 match restored {
-                    Some(restored) if self.resumes() => actor.state.replace(restored.state),
+                    Some(restored) if resumes => actor.state.replace(restored.state),
                     Some(restored) => actor.state.take_saved(restored.state),
                     None => {}
                 }

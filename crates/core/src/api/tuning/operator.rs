@@ -14,6 +14,8 @@ variable! {
 pub const ACTOR_COMMAND_TIMEOUT: Duration = secs(15);
 /// An order about an actor may be valid for this long at most, since the actor remembers it meanwhile.
 pub const LONGEST_ORDER: Duration = secs(86_400);
+/// An order can be settled for this long after its expiry. A deleted actor's tombstone lasts as long.
+pub const ORDER_REMEMBERED: Duration = secs(600);
 /// A status names a drain, a recovery or mail that has made no progress for this long.
 pub(crate) const STANDSTILL: Duration = secs(10);
 /// A larger state is not turned into JSON, which can take a hundred times its memory.

@@ -1,4 +1,4 @@
-//! Resuming, resetting, deleting and importing actors.
+//! Resuming, resetting, deleting and importing actors, and settling such orders.
 //!
 //! A remedy stays in its actor's slot until a visit has applied it and is logged, so it outlasts a
 //! visit that is given up.
@@ -114,7 +114,7 @@ impl Host {
         } else if is_late {
             return Some(Err(self.delay(it.actor)));
         }
-        match self.give_remedy(cx, log, it.actor, &it.ordered) {
+        match self.give_remedy(cx, log, it) {
             Ok(is_given) => it.is_under_way = is_given,
             Err(refusal) => return Some(Err(refusal)),
         }
@@ -126,15 +126,16 @@ impl Host {
         &mut self,
         cx: &Context,
         log: &mut Log,
-        id: ActorId,
-        ordered: &Arc<OrderedRemedy>,
+        Treatment { actor, address, ordered, .. }: &Treatment,
     ) -> Result<bool, Refusal> {
+        let id = *actor;
         if !self.runs_here(cx, id)? || self.actors.get(id).is_some_and(|it| it.remedy.is_some()) {
             return Ok(false);
         }
         match (&ordered.remedy, self.actors.stopped(id)) {
-            (Remedy::Import(import), _) if !self.has(id) => {
-                self.create(log, id, import.dump.actor.clone())
+            // An actor that doesn't exist yet must not obey a void order later.
+            (Remedy::Import(_) | Remedy::Settle(_), _) if !self.has(id) => {
+                self.create(log, id, address.clone().ok_or(Refusal::NoSuchActor)?)
             }
             _ if !self.has(id) => return Err(Refusal::NoSuchActor),
             (Remedy::Resume, None) => return Err(Refusal::NotHalted),
