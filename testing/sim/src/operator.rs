@@ -210,7 +210,7 @@ impl World {
                 self.hear_locations(host, found)?
             }
             (Command::Where(_), Ok(Reply::Locations(found))) => self.operator.locations = found,
-            (Command::ShowActor(_) | Command::Treat(..), reply) => {
+            (Command::ShowActor(_) | Command::Treat(..) | Command::Ordered(..), reply) => {
                 self.operator.shown = Some(reply)
             }
             (_, Ok(Reply::Loss(loss))) => self.operator.loss = Some(loss),

@@ -101,7 +101,12 @@ impl Node {
         let holds_an_effect = tasks
             .chain(listed.iter().flat_map(Quarantine::parts).map(Quarantine::task))
             .any(is_effect_task);
-        if holds_an_effect { Ok(()) } else { self.lift_quarantine(actor, order).await }
+        if holds_an_effect {
+            return Ok(());
+        }
+        // One that names the ended life stops nothing, and the actor's node removes it in any case.
+        let is_harmless = listed.is_some_and(|it| it.life().is_some());
+        self.lift_quarantine(actor, order).await.or_else(|why| is_harmless.then_some(()).ok_or(why))
     }
 
     /// Says for each actor why it was not imported.

@@ -183,14 +183,14 @@ impl Node {
 
     fn restored(snapshot: Snapshot) -> Self {
         let node = Self::new();
-        let runner = &mut GameRunner { setup: &node.setup, worker: &mut Unwatched };
+        let runner = &mut GameRunner { setup: &node.setup, worker: &mut Unwatched, life: None };
         Self { actor: Actor::restore(runner, &(snapshot, Rope::default())).unwrap(), ..node }
     }
 
     /// Runs a turn, and returns what the log gets of its state.
     fn add(&mut self, text: &str) -> Result<Bytes, Failure> {
         let (Actor { runtime, state, .. }, mut entries) = (&mut self.actor, Vec::new());
-        let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched };
+        let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched, life: None };
         let (address, message) =
             (&runtime.address, Message { name: text.into(), body: Bytes::new() });
         let turn = Turn {
@@ -217,7 +217,7 @@ impl Node {
 
     /// Follows entries as the target of a move does, and returns the state.
     fn follow(&mut self, entries: &[&Bytes]) -> Result<String, Halt> {
-        let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched };
+        let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched, life: None };
         let (mut rope, mut text) = (Rope::default(), Vec::new());
         entries.iter().for_each(|&it| rope.push(it.clone()));
         self.actor.follow(runner, &rope)?;
@@ -229,7 +229,8 @@ impl Node {
     }
 
     fn snapshot(&mut self) -> Snapshot {
-        let draft = self.actor.state.draft(&self.actor.runtime.address).unwrap();
+        let draft =
+            self.actor.state.draft(&self.actor.runtime.address, self.actor.runtime.life).unwrap();
         let state = draft.write(&self.setup, &mut Unwatched).unwrap();
         Snapshot { runtime: self.actor.encode_runtime_state(), state }
     }

@@ -9,6 +9,7 @@ use decant_wire::{Address, Failure};
 use serde::{Deserialize, Serialize};
 
 use super::observed::{Observed, TurnStart};
+use crate::ids::Life;
 use crate::time::Instant;
 
 /// Matches a result with its job.
@@ -45,6 +46,9 @@ pub trait Worker {
     /// The game's code is about to run `task` for `actor`. The task is the name of a handler, or
     /// one of [`LOAD`], [`SAVE`], [`DROP`] and [`VIEW`].
     fn enter(&mut self, actor: &Address, task: &str);
+
+    /// The job's actor is in this life, and is restored to it if a later call of this job never ends.
+    fn note_life(&mut self, _life: Life) {}
 
     /// Whether this handler may run for this caller, in view of the calls that haven't ended.
     fn admit(&mut self, _actor: &Address, _handler: &str, _caller: Caller) -> Admission {
@@ -183,6 +187,9 @@ pub enum Quarantine {
     Leaking { besides: Box<Quarantine> },
     /// Each of these holds. At most one is of handlers and effects, and that comes first.
     Several { each: Vec<Quarantine> },
+    /// It holds only in this life of the actor, so no late write of it can touch the next. Any other goes by the
+    /// address: one of an effect, of an abort, of a job that began with no living actor, or of an earlier version.
+    OfLife { life: Life, holds: Box<Quarantine> },
 }
 
 /// Each actor's quarantine. A thread that hangs keeps the version that it began with for good, so
@@ -200,11 +207,25 @@ impl Quarantine {
         }
     }
 
+    /// The same for this life only, unless that is none.
+    pub(crate) fn of_life(self, life: Life) -> Self {
+        if life == Life::default() { self } else { Self::OfLife { life, holds: Box::new(self) } }
+    }
+
+    /// The one life that it holds in, unless it goes by the address.
+    pub fn life(&self) -> Option<Life> {
+        if let Self::OfLife { life, .. } = self { Some(*life) } else { None }
+    }
+
+    fn in_any_life(&self) -> &Self {
+        if let Self::OfLife { holds, .. } = self { holds } else { self }
+    }
+
     /// The quarantines that it consists of, but for a leak. Each has one task.
     pub fn parts(&self) -> &[Self] {
         match self {
             Self::Several { each } => each,
-            Self::Leaking { besides } => besides.parts(),
+            Self::Leaking { besides: it } | Self::OfLife { holds: it, .. } => it.parts(),
             one => std::slice::from_ref(one),
         }
     }
@@ -215,7 +236,7 @@ impl Quarantine {
             Self::ForAll(task) | Self::ForPlayer { task, .. } | Self::ForSender { task, .. } => {
                 task
             }
-            Self::Leaking { besides } => besides.task(),
+            Self::Leaking { besides: it } | Self::OfLife { holds: it, .. } => it.task(),
             Self::Several { each } => each.first().map_or("", Self::task),
         }
     }
@@ -226,7 +247,7 @@ impl Quarantine {
             Self::ForAll(_) => None,
             Self::ForPlayer { player, .. } => Some(Caller::Player(player)),
             Self::ForSender { sender, .. } => Some(Caller::Actor(sender)),
-            Self::Leaking { besides } => besides.caller(),
+            Self::Leaking { besides: it } | Self::OfLife { holds: it, .. } => it.caller(),
             Self::Several { each } => each.first()?.caller(),
         }
     }
@@ -255,17 +276,28 @@ impl Quarantine {
             Self::ForSender { sender, .. } => is_its_task && caller.sender() == Some(sender),
             Self::Leaking { besides } => task == DROP || besides.stops(task, caller),
             Self::Several { each } => each.iter().any(|it| it.stops(task, caller)),
+            Self::OfLife { holds, .. } => holds.stops(task, caller),
         }
     }
 
-    /// The narrowest quarantine that covers both, since an actor has only one. That of [`DROP`]
-    /// stops no turn, so it gives way to one that names the turn behind it. Nor does a
+    /// The narrowest quarantine that covers both, since an actor has only one. That of an earlier life gives way.
+    pub(crate) fn and(&self, later: &Self) -> Self {
+        match (self.life(), later.life()) {
+            (Some(old), Some(new)) if old != new => later.clone(),
+            (old, new) => {
+                let both = self.in_any_life().merged_with(later.in_any_life());
+                both.of_life(old.and(new).unwrap_or_default())
+            }
+        }
+    }
+
+    /// That of [`DROP`] stops no turn, so it gives way to one that names the turn behind it. Nor does a
     /// later one stop any.
-    pub(crate) fn and(&self, other: &Self) -> Self {
+    fn merged_with(&self, other: &Self) -> Self {
         let leaking = |besides| Self::Leaking { besides: Box::new(besides) };
         match (self, other.task()) {
             (Self::Leaking { .. }, DROP) => return self.clone(),
-            (Self::Leaking { besides }, _) => return leaking(besides.and(other)),
+            (Self::Leaking { besides }, _) => return leaking(besides.merged_with(other)),
             _ if self.task() == DROP => return other.clone(),
             (_, DROP) => return leaking(self.clone()),
             _ => {}
@@ -295,6 +327,8 @@ pub struct Hung {
     pub actor: Address,
     /// See `actor`.
     pub task: String,
+    /// What its job has given to [`Worker::note_life`], or else the default.
+    pub life: Life,
     /// The player who caused the call, if one did.
     pub player: Option<String>,
     /// The actor whose letter did.
@@ -320,6 +354,20 @@ mod tests {
     fn hangs_in_two_handlers_stop_all_handlers_and_effects_and_nothing_else() {
         assert_eq!(stopped_after(&["say", "kick"]), ["say", "look", "(effect pay)"]);
         assert_eq!(stopped_after(&["(effect mail)", "say"]), ["say", "look", "(effect pay)"]);
+    }
+
+    #[test]
+    fn a_quarantine_keeps_its_life_only_while_all_its_hangs_are_of_that_life() {
+        let of = |task: &str, life| Quarantine::new(task.into(), Caller::Other).of_life(life);
+        let (none, first, next) = (Life::default(), Life::begun_by(1), Life::begun_by(2));
+        let read_back = |it| serde_json::from_str(&serde_json::to_string(&it).unwrap()).unwrap();
+        let after = |old, new| -> Quarantine { read_back(of("say", old).and(&of("kick", new))) };
+        assert_eq!(after(first, first), of(EVERY_TASK, first));
+        assert_eq!(after(first, next), of("kick", next));
+        assert_eq!(
+            [after(first, none), after(none, first)],
+            [none; 2].map(|it| of(EVERY_TASK, it))
+        );
     }
 
     #[test]

@@ -18,6 +18,7 @@ use decant_core::{
     api::work::{Admission, Caller, JobId, Lane, Worker},
     api::{aborts::Abort, access::SubjectId},
     driver::{Done, Job},
+    ids::Life,
     time::Instant,
 };
 use decant_wire::{Address, Code, Failure};
@@ -53,6 +54,7 @@ pub(super) struct Call {
     /// Absent between calls.
     pub(super) actor: Option<Address>,
     pub(super) task: String,
+    pub(super) life: Life,
     /// The size of the state that was last loaded.
     pub(super) state_bytes: usize,
     /// The handler that goes into quarantine in the task's place, and the player or the actor who
@@ -250,6 +252,8 @@ pub(crate) struct Runner {
     cores: usize,
     /// When the latest call began.
     entered: Instant,
+    /// As the job under way has noted it.
+    life: Life,
     rounds: u64,
     /// When the thread's CPU clock was last read, and what it said.
     #[cfg(linux)]
@@ -275,6 +279,7 @@ impl Runner {
             clock,
             cores: pool.cores,
             entered: Instant::default(),
+            life: Life::default(),
             rounds: 0,
             #[cfg(linux)]
             cpu_reading: Default::default(),
@@ -299,6 +304,7 @@ impl Runner {
 
     fn watch(&mut self, job: JobId, run: impl FnOnce(&mut Self) -> Done) -> Option<Done> {
         self.notes.call().job = Some(job);
+        self.life = Life::default();
         let done = run(self);
         self.count_round();
         let mut call = self.notes.call();
@@ -331,9 +337,13 @@ impl Worker for Runner {
         self.observer.enter(actor, task);
         let mut call = self.notes.call();
         call.number += 1;
-        call.actor = Some(actor.clone());
+        (call.actor, call.life) = (Some(actor.clone()), self.life);
         task.clone_into(&mut call.task);
         IN_TURN.set(true);
+    }
+
+    fn note_life(&mut self, life: Life) {
+        self.life = life;
     }
 
     fn admit(&mut self, actor: &Address, handler: &str, caller: Caller) -> Admission {

@@ -218,7 +218,7 @@ impl Watchdog {
             }
             let (task, player) = (call.culprit().into(), call.player().map(Into::into));
             let sender = call.caller().sender().cloned();
-            Some(Hung { id, actor, task, player, sender, bars_player })
+            Some(Hung { id, actor, task, life: call.life, player, sender, bars_player })
         });
         if let Some(hung) = hung {
             if let Some(observer) = notes.observer.get().filter(|_| call.task != DROP) {

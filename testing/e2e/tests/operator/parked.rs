@@ -16,6 +16,7 @@ use crate::{
         wish,
     },
     roll::{start, wait_for_command},
+    status::etcdctl,
 };
 
 const HEROES: usize = 12;
@@ -230,7 +231,7 @@ fn large_results_all_arrive_though_they_come_during_a_long_turn() -> Result<()> 
 }
 
 #[test]
-fn a_restore_without_the_directory_is_done_once_and_names_the_quarantine() -> Result<()> {
+fn a_restore_without_the_directory_is_done_once_and_ends_the_quarantine() -> Result<()> {
     let (stage, hero) =
         (Stage::start(plan(1).with(&["limits.stuck_turn_ms=1500"]))?, Hero::at("ann"));
     let give = || wish(&stage, &hero, Wish::Give { to: "bob".into(), is_cursed: false });
@@ -241,6 +242,29 @@ fn a_restore_without_the_directory_is_done_once_and_names_the_quarantine() -> Re
     wish(&stage, &hero, Wish::Buy { times: 1, charge })?;
     eventually(|| has(&decant(&stage, "quarantine").exits_with(0)?, "hero/ann"))?;
     fs::remove_file(hangs_while)?;
+    give()?;
+    stage.directory().kill_all()?;
+
+    decant(&stage, &format!("actor restore hero/ann --from {backup}")).exits_with(0)?;
+    assert_eq!(wish(&stage, &hero, Wish::Show)?.sent["bob"], 1);
+    wish(&stage, &hero, Wish::Buy { times: 1, charge: Charge::default() })?;
+    await_diary(&stage, &hero, |diary| diary.granted == 1)
+}
+
+/// The record is as earlier versions wrote it.
+#[test]
+fn a_restore_without_the_directory_names_a_quarantine_that_goes_by_the_address() -> Result<()> {
+    let (stage, hero) = (Stage::start(plan(1))?, Hero::at("ann"));
+    let give = || wish(&stage, &hero, Wish::Give { to: "bob".into(), is_cursed: false });
+    let backup = url(&stage, "backup");
+    give()?;
+    decant(&stage, &format!("backup {backup}")).exits_with(0)?;
+    stage.enter()?;
+    ensure!(
+        etcdctl(&stage, &["put", "decant/quarantine/hero/ann", "\"charged\""])?,
+        "etcd has refused it"
+    );
+    eventually(|| has(&decant(&stage, "quarantine").exits_with(0)?, "hero/ann"))?;
     give()?;
     stage.directory().kill_all()?;
 

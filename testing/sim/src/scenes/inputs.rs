@@ -595,6 +595,30 @@ fn a_write_that_lands_late_does_not_bring_a_lifted_quarantine_back() {
     });
 }
 
+/// The write lands only once the next life has begun, and the node can't remove it for a while.
+#[test]
+fn a_quarantine_that_lands_late_does_not_touch_the_next_life() {
+    tell(|world| {
+        let (seat, hang) = (world.sit(SAVED)?, Deed::Later(Occasion::Result, Deed::Hang.into()));
+        world.directory.delays_writes_of = Some(world.owner(SAVED)?);
+        world.ask(seat, hang.clone())?;
+        world.until("the first try", |world| world.directory.has_quarantine_in_limbo())?;
+        world.ask_owner(Command::Treat(ActorName::Address(address(SAVED)), Remedy::Delete))?;
+        world.history().note_deletion(&address(SAVED));
+        world.history().is_mended = true;
+        world.until("the deletion", |world| world.closing_code(seat).is_some())?;
+
+        let seat = world.sit(SAVED)?;
+        world.directory.keep_only_quarantines_in_limbo();
+        world.empty_limbo()?;
+        assert_eq!(world.directory.quarantines().count(), 1);
+        world.ask(seat, hang)?;
+        world.until("the result", |world| world.has_run(|it| matches!(it, Input::Effect(_))))?;
+        world.directory.delays_writes_of = None;
+        world.until("the removal", |world| world.directory.quarantines().count() == 0)
+    });
+}
+
 /// A game will often pass such a failure on to the player, and a panic may quote its actor's state.
 #[test]
 fn an_actor_that_writes_for_a_player_hears_no_more_of_a_panic_than_the_player_would() {

@@ -6,7 +6,7 @@ use decant_core::api::actors::{ActorName, Remedy};
 use decant_core::api::operator::{Command, Refusal, Reply};
 use decant_core::api::orders::{Order, OrderId};
 
-use super::stage::{SAVED, tell};
+use super::stage::{SAVED, tell, tell_with};
 use crate::agenda::SECOND;
 use crate::check::{Violation, ensure};
 use crate::game::{Deed, address};
@@ -25,7 +25,8 @@ impl World {
         // This waits until the actor's shard has an owner.
         self.show(address(SAVED))?;
         self.operator.shown = None;
-        self.order(self.owner(SAVED)?, command);
+        let owner = self.owner(SAVED)?;
+        self.order(owner, command);
         self.until("the answer", |world| world.operator.shown.is_some())?;
         Ok(self.operator.shown.take().expect("it has just come"))
     }
@@ -34,19 +35,23 @@ impl World {
 #[test]
 fn an_order_that_was_reported_void_is_not_obeyed_after_all_nodes_have_crashed() {
     for exists in [true, false] {
-        tell(|world| {
-            let order = world.new_order(3600);
-            if exists {
-                world.ask_and_let_sleep(SAVED, Deed::Nothing)?;
-            }
-            assert_eq!(world.answer_to(treat(Remedy::Settle(order)))?, Err(Refusal::Void));
-            world.lose_all_memory()?;
-            let seat = world.sit(SAVED)?;
-            world.ask(seat, Deed::Nothing)?;
-            let late = world.answer_to(Command::Ordered(order, treat(Remedy::Delete).into()))?;
-            ensure!(late == Err(Refusal::Void), NothingLost, "a void order got {late:?}");
-            world.ask(seat, Deed::Nothing).map(drop)
-        });
+        tell_with(
+            |_| {},
+            |world| {
+                let order = world.new_order(3600);
+                if exists {
+                    world.ask_and_let_sleep(SAVED, Deed::Nothing)?;
+                }
+                assert_eq!(world.answer_to(treat(Remedy::Settle(order)))?, Err(Refusal::Void));
+                world.lose_all_memory()?;
+                let seat = world.sit(SAVED)?;
+                world.ask(seat, Deed::Nothing)?;
+                let late =
+                    world.answer_to(Command::Ordered(order, treat(Remedy::Delete).into()))?;
+                ensure!(late == Err(Refusal::Void), NothingLost, "a void order got {late:?}");
+                world.ask(seat, Deed::Nothing).map(drop)
+            },
+        );
     }
 }
 

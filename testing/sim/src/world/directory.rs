@@ -67,6 +67,12 @@ impl Directory {
         self.limbo.iter().flat_map(|txn| &txn.write).any(|(key, _)| key.starts_with(QUARANTINE))
     }
 
+    /// An earlier write could make one of a quarantine lose, if the two are in one transaction.
+    #[cfg(test)]
+    pub(crate) fn keep_only_quarantines_in_limbo(&mut self) {
+        self.limbo.retain(|txn| txn.write.iter().any(|(key, _)| key.starts_with(QUARANTINE)));
+    }
+
     /// Whether the node was a live member once, and is so no longer.
     pub(crate) fn has_deposed(&self, node: NodeId) -> bool {
         let id = node.to_string();

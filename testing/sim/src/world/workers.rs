@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use decant_core::api::game::catching;
 use decant_core::api::work::{Admission, Caller, DROP, Hung, SAVE, VIEW, Worker};
 use decant_core::driver::{Event, Job};
-use decant_core::ids::NodeId;
+use decant_core::ids::{Life, NodeId};
 use decant_core::time::Instant;
 use decant_wire::Address;
 
@@ -23,6 +23,7 @@ struct Thread {
     history: Arc<Mutex<History>>,
     /// The actor and the task of the call under way.
     inside: Option<(Address, String)>,
+    life: Life,
 }
 
 impl Thread {
@@ -47,6 +48,10 @@ impl Worker for Thread {
         if !self.only_saves_are_slow {
             self.slow_down_for(actor);
         }
+    }
+
+    fn note_life(&mut self, life: Life) {
+        self.life = life;
     }
 
     fn admit(&mut self, _: &Address, _: &str, caller: Caller) -> Admission {
@@ -105,8 +110,15 @@ impl World {
         let (id, began, history) =
             (job.id, self.now().saturating_add_signed(uptime), self.history.clone());
         let (slow_actor, only_saves_are_slow) = (self.slow_actor.clone(), self.only_saves_are_slow);
-        let mut thread =
-            Thread { now: began, per_call, slow_actor, only_saves_are_slow, history, inside: None };
+        let mut thread = Thread {
+            now: began,
+            per_call,
+            slow_actor,
+            only_saves_are_slow,
+            history,
+            inside: None,
+            life: Life::default(),
+        };
         let mut interims = Vec::new();
         let ended = catching(|| job.run_with_interims(&mut thread, |it| interims.push(it)));
         let (event, delay) = match (ended, thread.inside) {
@@ -122,6 +134,7 @@ impl World {
                         id: Some(id),
                         actor,
                         task,
+                        life: thread.life,
                         player: None,
                         sender: None,
                         bars_player: false,

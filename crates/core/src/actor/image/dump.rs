@@ -149,7 +149,7 @@ pub(crate) fn try_dump(
     worker: &mut dyn Worker,
     import: &Import,
 ) -> Result<(), String> {
-    read(&mut GameRunner { setup, worker }, import, WallTime::default()).map(drop)
+    read(&mut GameRunner::new(setup, worker), import, WallTime::default()).map(drop)
 }
 
 /// The dump's state, and the outputs that set its timers.

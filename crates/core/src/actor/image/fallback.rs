@@ -35,7 +35,8 @@ impl UnsavedTurns {
         setup: &Setup,
         worker: &mut dyn Worker,
     ) -> Result<Vec<Bytes>, Halt> {
-        let draft = self.state.map(|state| Draft::Frozen { address, state, most_bytes });
+        let draft =
+            self.state.map(|state| Draft::Frozen { address, life: None, state, most_bytes });
         let state = draft.map(|it| it.write(setup, worker)).transpose()?;
         let all = encode(&(Bytes::from(self.entries), state));
         let parts = all.chunks(PIECE_BYTES / 2).enumerate();

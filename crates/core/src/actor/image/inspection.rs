@@ -30,7 +30,7 @@ pub(crate) fn summarize(
     worker: &mut dyn Worker,
     image: &(Snapshot, Rope),
 ) -> Result<(u32, bool), DataError> {
-    let actor = Actor::restore(&mut GameRunner { setup, worker }, image)?;
+    let actor = Actor::restore(&mut GameRunner::new(setup, worker), image)?;
     Ok((actor.parked(), actor.is_tombstone()))
 }
 
@@ -46,12 +46,14 @@ pub(crate) fn inspect(
     image: &(Snapshot, Rope),
     unsaved: UnsavedTurns,
 ) -> Result<Inspection, DataError> {
-    let runner = &mut GameRunner { setup, worker };
+    let runner = &mut GameRunner::new(setup, worker);
     let mut copy = Actor::restore(runner, image)?;
     copy.follow(runner, &Bytes::from(unsaved.entries).into())?;
     let (address, most_bytes) = (copy.address().clone(), copy.state.most_bytes);
     let draft = match unsaved.state {
-        Some(state) => Draft::Frozen { address: address.clone(), state, most_bytes },
+        Some(state) => {
+            Draft::Frozen { address: address.clone(), life: Some(copy.life()), state, most_bytes }
+        }
         None => Draft::Saved(copy.state.saved().expect("it was just restored").clone()),
     };
     let mut caveat = copy.halt().map(|why| format!("this state lacks the last turns: {why}"));

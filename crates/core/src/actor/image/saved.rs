@@ -12,6 +12,7 @@ use crate::api::errors::Halt;
 use crate::api::game::{Frozen, Game, catching};
 use crate::api::work::{SAVE, Worker};
 use crate::encoding::{Rope, encode};
+use crate::ids::Life;
 use crate::object_layout::Snapshot;
 
 /// A logged state: its last whole form, and the patches since. They share the image's buffers.
@@ -49,7 +50,7 @@ impl Saved {
 /// The state for a snapshot, yet to be written. Any thread can do that while the actor goes on.
 pub(crate) enum Draft {
     Saved(Saved),
-    Frozen { address: Address, state: Arc<dyn Frozen>, most_bytes: usize },
+    Frozen { address: Address, life: Option<Life>, state: Arc<dyn Frozen>, most_bytes: usize },
 }
 
 impl Draft {
@@ -65,14 +66,14 @@ impl Draft {
     pub(crate) fn write(self, setup: &Setup, worker: &mut dyn Worker) -> Result<Bytes, Halt> {
         match self {
             Self::Saved(saved) => saved.fold(&*setup.game),
-            Self::Frozen { address, state, most_bytes } => {
+            Self::Frozen { address, life, state, most_bytes } => {
                 worker.expect_state(most_bytes);
                 // The closure owns the clone, so that dropping it is watched too.
                 let write = move || {
                     let mut whole = Vec::with_capacity(most_bytes);
                     state.write_whole(&mut whole).map(|()| trimmed(whole))
                 };
-                let written = GameRunner { setup, worker }.run(&address, SAVE, write);
+                let written = GameRunner { setup, worker, life }.run(&address, SAVE, write);
                 let written = written.map_err(|why| why.reason).flatten();
                 written.map_err(|why| Halt::Broken(format!("its state can't be saved: {why}")))
             }
@@ -102,7 +103,7 @@ pub(crate) fn fold_all_but_fallback(
     worker: &mut dyn Worker,
     image: &(Snapshot, Rope),
 ) -> Result<(Snapshot, Option<Bytes>), Halt> {
-    let mut copy = Actor::restore(&mut GameRunner { setup, worker }, image)?;
+    let mut copy = Actor::restore(&mut GameRunner::new(setup, worker), image)?;
     copy.halt().cloned().map_or(Ok(()), Err)?;
     let state = copy.state.saved().expect("it was just restored").fold(&*setup.game)?;
     let part = &copy.fallback[..];

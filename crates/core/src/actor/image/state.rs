@@ -12,19 +12,36 @@ use crate::api::errors::Halt;
 use crate::api::game::{Call, Frozen, Instance, LoadError, Turn, catching};
 use crate::api::tuning::limits::{MAX_BODY_BYTES, MAX_STATE_BYTES, PANIC_CHARS};
 use crate::api::tuning::turns::{SMALL_BYTES, USUAL_ENTRY_BYTES};
-use crate::api::work::{Admission, Caller, DROP, LOAD, MIGRATE, SAVE, Worker};
+use crate::api::work::{Admission, Caller, DROP, LOAD, MIGRATE, Quarantine, SAVE, Worker};
 use crate::cache::{NODE_LINES, prefetch_parts};
 use crate::encoding::encode_into;
+use crate::ids::Life;
 
 /// A worker, and the game as this node has it.
 pub(in crate::actor) struct GameRunner<'a> {
     pub(in crate::actor) setup: &'a Setup,
     pub(in crate::actor) worker: &'a mut dyn Worker,
+    /// The actor's life as the job began, once that is known. A job that hangs is done again from there.
+    pub(in crate::actor) life: Option<Life>,
 }
 
-impl GameRunner<'_> {
+impl<'a> GameRunner<'a> {
+    pub(in crate::actor) fn new(setup: &'a Setup, worker: &'a mut dyn Worker) -> Self {
+        Self { setup, worker, life: None }
+    }
+
+    fn quarantine(&self, actor: &Address) -> Option<&Quarantine> {
+        let quarantine = self.setup.quarantined.get(actor)?;
+        quarantine.life().zip(self.life).is_none_or(|(its, own)| its == own).then_some(quarantine)
+    }
+
+    /// Whether the job is still under the quarantine of a life that has ended in it.
+    pub(in crate::actor) fn has_outlived_quarantine(&self, actor: &Address, life: Life) -> bool {
+        self.life != Some(life) && self.quarantine(actor).is_some_and(|it| it.life().is_some())
+    }
+
     fn check_quarantine(&self, actor: &Address, task: &str, caller: Caller) -> Result<(), Failure> {
-        if self.setup.quarantined.get(actor).is_some_and(|it| it.stops(task, caller)) {
+        if self.quarantine(actor).is_some_and(|it| it.stops(task, caller)) {
             let reason = format!("{task} is quarantined here, since a turn of it never ended");
             return Err(Failure::new(Code::Halted, reason));
         }
@@ -306,7 +323,12 @@ impl State {
         address: &Address,
         state: Arc<dyn Frozen>,
     ) -> Result<(), Halt> {
-        let draft = Draft::Frozen { address: address.clone(), state, most_bytes: self.most_bytes };
+        let draft = Draft::Frozen {
+            address: address.clone(),
+            life: runner.life,
+            state,
+            most_bytes: self.most_bytes,
+        };
         let whole = draft.write(runner.setup, runner.worker)?;
         self.unload();
         (self.instance, self.is_in_step) =
@@ -425,7 +447,7 @@ impl State {
     }
 
     /// The logged state, for a snapshot, unless only the image has it. Every turn must be logged.
-    pub(in crate::actor) fn draft(&mut self, address: &Address) -> Option<Draft> {
+    pub(in crate::actor) fn draft(&mut self, address: &Address, life: Life) -> Option<Draft> {
         if !self.is_in_step {
             // Snapshots aren't logged, so one of a migrated state would give later patches two bases.
             self.unload();
@@ -435,7 +457,12 @@ impl State {
             Some(saved) => Some(Draft::Saved(saved)),
             None => {
                 let (state, most_bytes) = (self.freeze()?, self.most_bytes);
-                Some(Draft::Frozen { address: address.clone(), state, most_bytes })
+                Some(Draft::Frozen {
+                    address: address.clone(),
+                    life: Some(life),
+                    state,
+                    most_bytes,
+                })
             }
         }
     }

@@ -120,6 +120,7 @@ impl Actor {
             && !self.state.is_only_in_image()
             && !self.has_lost_unsaved_turns()
             && !self.must_become_careful(run)
+            && !run.runner.has_outlived_quarantine(self.address(), self.life())
             && run.runner.setup.retention.answered() <= run.terms.may_answer_upto
             && let Some(input) = self.next_input(run, &Group::default())
         {

@@ -215,7 +215,7 @@ impl Visit {
             self.unsaved.is_some() || self.actor.as_ref().is_some_and(|it| it.unsaved.is_some());
         let send = send.filter(|_| self.remedy.is_none() && !runs_ahead);
         let outlet = send.map(|send| Outlet { send, room: self.interim_bytes, last_sent: began });
-        let runner = &mut GameRunner { setup: &setup, worker };
+        let runner = &mut GameRunner::new(&setup, worker);
         let mut report = Box::<Report>::default();
         let was_loaded = self.actor.as_ref().is_some_and(|actor| actor.is_loaded());
         match self.prepare(runner) {
@@ -266,6 +266,8 @@ impl Visit {
                 actor
             }
         };
+        runner.life = Some(actor.life());
+        runner.worker.note_life(actor.life());
         actor.state.most_bytes = actor.state.most_bytes.min(self.image_bytes);
         // An operator should hear of it now, and not at its next turn.
         actor.state.stop_if_foreign(runner.setup, &actor.runtime.address);
@@ -464,7 +466,9 @@ impl Visit {
         runner: &mut GameRunner,
         report: &mut Report,
     ) -> Result<(), Halt> {
-        let Some(draft) = actor.state.draft(&actor.runtime.address) else { return Ok(()) };
+        let Some(draft) = actor.state.draft(&actor.runtime.address, actor.runtime.life) else {
+            return Ok(());
+        };
         actor.runtime.letters.ended_a_stream = false;
         let runtime = actor.encode_runtime_state();
         // No confirmation is logged, so a reader of the log would else keep every delivery and letter.

@@ -34,6 +34,8 @@ pub(crate) const MOST_LISTED: usize = 10_000;
 pub const HANGS_TO_BAR: u32 = 3;
 /// How many writes of quarantines and bars a node has under way, so that they can't swamp the directory.
 pub(crate) const QUARANTINES_WRITTEN_AT_ONCE: usize = 16;
+/// How often a node looks for the quarantines of lives that have ended.
+pub(crate) const QUARANTINES_TIDIED_EVERY: Duration = secs(1);
 /// Code is closed for its kind once it has ended so many processes within so long, each for another
 /// player or actor. Without a time, a rare bug would in the end take a handler from everybody. The
 /// second pair is for a player who is patient.

@@ -204,7 +204,9 @@ impl Host {
     }
 
     fn details(&self, summary: ActorSummary, contents: Option<ActorContents>) -> Step {
-        let quarantined = summary.actor.as_ref().and_then(|it| self.setup.quarantined.get(it));
+        let quarantined = summary.actor.as_ref().and_then(|actor| {
+            self.setup.quarantined.get(actor).filter(|it| !self.has_ended(actor, it))
+        });
         let quarantined = quarantined.map(|it| it.task().to_owned());
         let details = ActorDetails { quarantined, summary, contents };
         Step::Done(Ok(Reply::Actor(Box::new(details))))

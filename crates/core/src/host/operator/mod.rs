@@ -6,6 +6,8 @@
 mod looks;
 mod treatments;
 
+use decant_wire::Address;
+
 use self::looks::Look;
 use self::treatments::Treatment;
 use super::actors::{Obstacle, Slot, State};
@@ -13,6 +15,7 @@ use super::{Gate, Host};
 use crate::api::actors::ActorName;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
+use crate::api::work::Quarantine;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::{ActorId, Index};
@@ -71,6 +74,14 @@ impl Host {
 
     fn has(&self, id: ActorId) -> bool {
         self.actors.get(id).is_some() || self.storage.catalog().contains(id)
+    }
+
+    /// Whether the life that a quarantine names is known here to have ended. That of a sleeper shows when it wakes.
+    pub(crate) fn has_ended(&self, actor: &Address, quarantine: &Quarantine) -> bool {
+        let Some(life) = quarantine.life() else { return false };
+        let id = self.setup.key.id_of(actor);
+        let present = self.actors.get(id).and_then(|slot| slot.actor.as_ref());
+        self.shards.runs(id) && present.map_or(!self.has(id), |it| it.life() != life)
     }
 
     /// Why a command about this actor has taken too long.
