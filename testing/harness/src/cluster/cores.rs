@@ -200,7 +200,7 @@ impl KnownThreads {
 }
 
 /// Each with its folder in `/proc`.
-fn threads_of(pid: u32) -> impl Iterator<Item = (i32, PathBuf)> {
+pub(super) fn threads_of(pid: u32) -> impl Iterator<Item = (i32, PathBuf)> {
     let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     tasks.filter_map(|task| Some((task.file_name().to_str()?.parse().ok()?, task.path())))
 }

@@ -32,6 +32,7 @@ mod quota;
 mod settings;
 mod site;
 mod store;
+mod times;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -65,6 +66,7 @@ pub use self::{
     settings::{merge, set},
     site::retry,
     store::{S3_BUCKET, S3_KEY_ID, S3_PORT, S3_REGION, Store, StoreKind, s3_settings, wait_for_s3},
+    times::{LoopTime, MachineTime},
 };
 
 const DOORS_PER_NODE: usize = 4;

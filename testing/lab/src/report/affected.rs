@@ -84,6 +84,7 @@ mod tests {
         let (from, done, until) = (Time(100), Time(200), Time(300));
         let subject = Subject::Node(3, ranges.into(), AddressKey(7));
         let windows = [Window {
+            phases: None,
             event: 0,
             nth: 0,
             subject,

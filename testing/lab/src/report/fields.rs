@@ -107,8 +107,37 @@ pub struct Drains {
     pub redirects: u64,
     pub lookups: u64,
     pub moves_aborted: u64,
+    pub time: Option<DrainTime>,
     pub events: Vec<EventReport>,
     pub windows: Vec<WindowReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct DrainTime {
+    pub actors: Spread,
+    pub connections: Spread,
+    pub replicas: Spread,
+    pub safe: Spread,
+    pub machine: BTreeMap<&'static str, f64>,
+    pub median_node: NodeTime,
+    pub last_node: NodeTime,
+}
+
+/// When half of the drained nodes had finished a phase, when 90% had, and when the last had.
+#[derive(Debug, Serialize)]
+pub struct Spread {
+    pub half_s: f64,
+    pub most_s: f64,
+    pub last_s: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeTime {
+    pub node: String,
+    pub actors: u64,
+    pub connections: u64,
+    pub loop_running: Option<f64>,
+    pub loop_queued: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]

@@ -6,6 +6,7 @@ mod delays;
 mod fields;
 mod html;
 mod summary;
+mod time;
 
 use std::time::Duration;
 
@@ -218,6 +219,7 @@ fn drains(outcome: &Outcome, events: Vec<EventReport>, is_control: bool) -> Drai
         redirects: total(|counters| counters.redirects),
         lookups: total(|counters| counters.lookups),
         moves_aborted: total(|counters| counters.moves_aborted),
+        time: time::drain_time(outcome),
         events,
         windows: windows.iter().map(describe).collect(),
     }

@@ -3,7 +3,8 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::{
-    Check, ClusterReport, Cores, DirectoryReport, EventReport, Faults, Level, Report, Streams,
+    Check, ClusterReport, Cores, DirectoryReport, DrainTime, EventReport, Faults, Level, NodeTime,
+    Report, Spread, Streams,
 };
 use crate::cluster::DirectoryKind;
 
@@ -20,6 +21,7 @@ impl Report {
         let mut lines = self.setting_lines();
         lines.extend(self.speed_lines());
         lines.extend(self.event_lines());
+        lines.extend(self.drains.time.iter().flat_map(DrainTime::lines));
         let Streams { wakes, wake_p99_ms, .. } = self.streams;
         if wakes > 0 {
             lines.push(("waking", format!("p99 {wake_p99_ms:.1} ms; {wakes} players returned")));
@@ -185,6 +187,35 @@ impl Report {
             examples.iter().map(move |example| format!("{check}: {example}"))
         });
         self.status.iter().cloned().chain(examples).chain(self.failures.iter().cloned())
+    }
+}
+
+impl DrainTime {
+    fn lines(&self) -> [(&'static str, String); 3] {
+        let Self { actors, connections, replicas, safe, machine, median_node, last_node } = self;
+        let phases =
+            format!("actors {actors}, connections {connections}, replicas {replicas}, safe {safe}");
+        let shares = machine.iter().map(|(name, share)| format!("{name} {:.0}%", share * 100.0));
+        [
+            ("half/90%/all", phases),
+            ("until 90%", Vec::from_iter(shares).join(", ")),
+            ("nodes", format!("median {median_node}; last {last_node}")),
+        ]
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.1}/{:.1}/{:.1} s", self.half_s, self.most_s, self.last_s)
+    }
+}
+
+impl Display for NodeTime {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {} actors, {} connections", self.node, self.actors, self.connections)?;
+        self.loop_running.zip(self.loop_queued).map_or(Ok(()), |(running, queued)| {
+            write!(f, ", loop ran {:.0}% and queued {:.0}%", running * 100.0, queued * 100.0)
+        })
     }
 }
 

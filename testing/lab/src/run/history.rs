@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     check::{Excuse, Harm, Hold},
     clock::{NEVER, Time},
+    cluster::LoopTime,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -54,6 +55,20 @@ pub(crate) struct Window {
     /// Until the node was safe, outages aside. For a `move` event, its slowest move.
     pub(crate) took: Duration,
     pub(crate) actors_moved: u64,
+    /// Only a real drain has them.
+    pub(crate) phases: Option<Phases>,
+}
+
+/// What a node had at the order to drain it, and how long after the order it had given each part away.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Phases {
+    pub(crate) actors: u64,
+    pub(crate) connections: u64,
+    pub(crate) actors_gone: Option<Duration>,
+    pub(crate) connections_gone: Option<Duration>,
+    pub(crate) replicas_gone: Option<Duration>,
+    /// Until the node was safe, if it ran on this machine.
+    pub(crate) loop_time: Option<LoopTime>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use super::operator::Operator;
 use crate::{
     check::Incarnations,
     clock::{self, Time},
-    cluster::{self, Cluster, Usage, retry},
+    cluster::{self, Cluster, MachineTime, Usage, retry},
     load::{Generators, Instruction},
     workload::Squeezed,
 };
@@ -65,6 +65,8 @@ pub(crate) struct Reading {
     pub(crate) store: Vec<Usage>,
     pub(crate) generators: Vec<Usage>,
     pub(crate) balancer: Vec<Usage>,
+    /// Of the one machine that runs them all, if there is one.
+    pub(crate) machine: Option<MachineTime>,
     /// What the nodes have sent each other, if that can be told.
     pub(crate) peer_bytes: Option<u64>,
     /// The nodes' folders.
@@ -97,6 +99,7 @@ pub(super) fn look(
         store: vec![cluster.store().usage()],
         generators: generators.usage(),
         balancer: cluster.balancer_usage(),
+        machine: Some(MachineTime::now()),
         peer_bytes: cluster.peer_bytes(),
         object_bytes,
         disk_bytes: cluster.running().iter().map(|node| cluster.disk_bytes(node)).sum(),

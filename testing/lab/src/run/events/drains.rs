@@ -13,9 +13,9 @@ use super::{Director, OTHER_MACHINE, in_parallel};
 use crate::{
     check::Harm,
     clock::{self, Time, seconds},
-    cluster::{self, DRAIN_LIMIT, Disk, retry},
+    cluster::{self, DRAIN_LIMIT, Disk, LoopTime, retry},
     run::{
-        history::{MarkKind, Subject, Window},
+        history::{MarkKind, Phases, Subject, Window},
         operator::Control,
     },
     workload::{Pick, Then},
@@ -29,6 +29,7 @@ struct Progress {
     /// For each run of the node, its first and its last count of actors moved.
     moved: Vec<(NodeId, u64, u64)>,
     last: Option<NodeStatus>,
+    phases: Phases,
 }
 
 enum End {
@@ -118,7 +119,7 @@ impl Director<'_> {
         clock::sleep_until(done.unwrap_or(from));
         let subject =
             Subject::Node(cluster::number(node)? as u32, status.ranges, status.address_key);
-        self.close_window(event, nth, subject, from, Duration::ZERO, 0);
+        self.close_window(event, nth, subject, from, Duration::ZERO, (0, None));
         self.mark(MarkKind::Drain, format!("no drain of {node}"), from);
         Ok(())
     }
@@ -138,9 +139,13 @@ impl Director<'_> {
         let within_s = self.population.workload.events[event].action.within_s();
         let (order, mut progress) = (Order::now(node, within_s), Progress::default());
         let from = order.from;
+        let loop_time = || Some(LoopTime::of(self.here().ok()?.pid(node).ok()?));
+        let loop_time_before = loop_time();
         let poll_every = Duration::from_millis(20) * at_once.div_ceil(10) as u32;
         let end = self.keep_deadline(order, || self.follow_drain(order, poll_every, &mut progress));
         let took = self.since(from);
+        progress.phases.loop_time =
+            loop_time().zip(loop_time_before).map(|(now, before)| now.since(before));
         if let Ok(End::Late) = end {
             let drain = progress.last.as_ref().map(|status| &status.drain);
             self.history
@@ -154,7 +159,7 @@ impl Director<'_> {
         let moved = progress.moved.iter().map(|(_, first, last)| last - first).sum();
         let subject =
             Subject::Node(cluster::number(node)? as u32, progress.ranges, progress.address_key);
-        self.close_window(event, nth, subject, from, took, moved);
+        self.close_window(event, nth, subject, from, took, (moved, Some(progress.phases)));
         self.mark(MarkKind::Drain, format!("drain {node}"), from);
         if matches!(end?, End::Safe | End::Late) && then != Then::Off {
             match self.cluster.control() {
@@ -251,7 +256,7 @@ impl Director<'_> {
                 // A node that empties itself has yet to be ordered.
                 let is_ordered = status.health.state != Health::Emptying;
                 let is_safe = status.drain.as_ref().filter(|_| is_ordered).map(|drain| drain.safe);
-                progress.see(status);
+                progress.see(status, self.since(from));
                 match is_safe {
                     _ if kills() != kills_before || is_late() => {}
                     Some(true) => return Ok(End::Safe),
@@ -272,7 +277,7 @@ impl Director<'_> {
         subject: Subject,
         from: Time,
         took: Duration,
-        actors_moved: u64,
+        (actors_moved, phases): (u64, Option<Phases>),
     ) {
         let done = clock::now();
         let until = done + self.options.aftermath;
@@ -285,12 +290,25 @@ impl Director<'_> {
             until,
             took,
             actors_moved,
+            phases,
         });
     }
 }
 
 impl Progress {
-    fn see(&mut self, status: NodeStatus) {
+    fn see(&mut self, status: NodeStatus, elapsed: Duration) {
+        if let Some(drain) = &status.drain {
+            let phases = &mut self.phases;
+            (phases.actors, phases.connections) =
+                (drain.actors_at_start, drain.connections_at_start);
+            for (gone, left) in [
+                (&mut phases.actors_gone, drain.actors_left),
+                (&mut phases.connections_gone, drain.connections_left),
+                (&mut phases.replicas_gone, drain.replicas_left),
+            ] {
+                *gone = (left == 0).then_some(gone.unwrap_or(elapsed));
+            }
+        }
         // A move that was on its way in at the order can still add a shard.
         self.address_key = status.address_key;
         for range in &status.ranges {

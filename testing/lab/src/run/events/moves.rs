@@ -58,7 +58,7 @@ impl Director<'_> {
         });
         let (took, subject) = (took.into_inner(), Subject::Actors(BTreeSet::from_iter(slots)));
         let slowest = took.iter().copied().max().unwrap_or_default();
-        self.close_window(event, 0, subject, from, slowest, took.len() as u64);
+        self.close_window(event, 0, subject, from, slowest, (took.len() as u64, None));
         outcome
     }
 
