@@ -166,9 +166,12 @@ impl Player {
     }
 
     /// Logs out, once every answer is in, or at once if `is_impatient`.
+    ///
+    /// A client that plays through its own actor always waits. Its goodbye goes straight to the joined actor, and
+    /// so could overtake plays that are still on their way, whose answers would then have nowhere to go.
     pub(super) fn log_out(&mut self, is_impatient: bool, session: &mut Session) {
         self.is_leaving = true;
-        self.advance(is_impatient, session);
+        self.advance(is_impatient && !self.seat.via_player, session);
     }
 
     pub(super) fn acknowledged(&mut self, channel: Channel, ack: u64) {
