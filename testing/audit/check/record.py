@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 Entry = collections.namedtuple("Entry", "n node generation at kind id by to value chain")
 # Something waited from `start` to `end`. `nodes` are those that it depended on when it began, None where unknown.
 Wait = collections.namedtuple("Wait", "start end what nodes")
-Break = collections.namedtuple("Break", "start end client plain node why details", defaults=[""])
+Break = collections.namedtuple("Break", "start end client plain node why details door", defaults=["", None])
 Sent = collections.namedtuple("Sent", "time ask deed to nodes")
 # These `objects`, which are keys with what they held, were missing or damaged from `start` until they were `put_back`.
 # At `end` no actor was stopped any more.
@@ -39,6 +39,7 @@ class Client:
     heard: float
     born: float
     node: str = None
+    door: str = None
     broke: bool = False
 
 
@@ -89,6 +90,7 @@ class Record:
 
     def on_connected(self, name, data):
         self.clients[name].node, self.clients[name].heard = data["node"], self.now
+        self.clients[name].door = data["url"]
         self.findings.checked[f"connections_{data['cause']}"] += 1
 
     def on_broke(self, name, data):
@@ -96,7 +98,7 @@ class Record:
         client.broke = client.plain
         # A client that wasn't reading may not have heard where its socket went.
         node = client.node if client.timed else None
-        self.breaks.append(Break(client.heard, self.now, name, client.plain, node, data["why"], data.get("details", "")))
+        self.breaks.append(Break(client.heard, self.now, name, client.plain, node, data["why"], data.get("details", ""), client.door))
 
     def on_dropped(self, name, data):
         self.findings.checked["connections_dropped_on_purpose"] += 1

@@ -236,6 +236,13 @@ class Planted(Planting):
             verdict.judge_breaks(summary, [{"start": 0, "end": end, "victims": victims}])
             self.assertEqual(summary.findings.violations["connection_broke"], count)
 
+    def test_or_at_the_door_that_a_harmed_node_was_taking(self):
+        for doors, end, count in ((["wss://a"], 9, 0), (["wss://b"], 9, 1), (["wss://a"], 3, 1)):
+            summary = verdict.Summary()
+            summary.breaks = [Break(4, 5, "player", False, "n1", "reset", door="wss://a")]
+            verdict.judge_breaks(summary, [{"start": 0, "end": end, "victims": ["n2"], "doors": doors}])
+            self.assertEqual(summary.findings.violations["connection_broke"], count)
+
     def test_a_restored_ledger(self):
         histories = Record(LINES, Findings()).histories
         key, end = next(iter(histories)), self.events[-1][0]

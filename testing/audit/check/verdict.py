@@ -85,13 +85,17 @@ def judge_bounds(summary, episode):
 
 
 def judge_breaks(summary, episodes):
-    """A connection may break only if the node that held it was harmed meanwhile."""
+    """A connection may break only if the node that held it was harmed meanwhile.
+
+    A client hears of its socket's move only from the new node, so the node that its door was moving to counts too.
+    """
     for broken in summary.breaks:
         during = [each for each in episodes if each["start"] <= broken.end and broken.start <= each["end"]]
         victims = {victim for episode in during for victim in episode["victims"]}
         if broken.why == "silent" and not broken.plain:
             victims.update(node for episode in during for node in episode.get("silenced", ()))
-        if not (victims and broken.node in (None, *victims)):
+        has_lost_its_door = any(broken.door in episode.get("doors", ()) for episode in during)
+        if not (has_lost_its_door or (victims and broken.node in (None, *victims))):
             summary.findings.add("connection_broke", broken.end, f"{broken.client} at {broken.node}: {broken.why} {broken.details}".strip())
 
 

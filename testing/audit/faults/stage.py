@@ -41,7 +41,7 @@ class Stage:
     def play(self, name, episode, random):
         self.random = random
         self.nodes = random.sample(self.cluster.names, len(self.cluster.names))
-        self.episode = {"name": name, "start": time.time(), "victims": [], "bounds": [], "steps": []}
+        self.episode = {"name": name, "start": time.time(), "victims": [], "doors": [], "bounds": [], "steps": []}
         self.episodes.append(self.episode)
         before = self.identities()
         self.promise(NO_NODE_LOST_S)
@@ -134,12 +134,19 @@ class Stage:
 
     def kill(self, *nodes):
         """Kills the process and leaves its kernel to answer, or switches the machine off."""
+        self.background.submit(self.note_doors, self.episode, nodes)
         if self.random.random() < 0.5:
             self.harm("kill", *nodes)
             self.cluster.kill(*nodes)
         else:
             self.harm("switch off", *nodes)
             self.cluster.switch_off(*nodes)
+
+    def note_doors(self, episode, victims):
+        """Notes the doors that these nodes have or are taking. It runs beside the kill, so that the kill's timing stays."""
+        for witness in [node for node in self.nodes if node not in victims][:1]:
+            doors = (self.cluster.get(witness, "/v1/cluster") or {}).get("doors", [])
+            episode["doors"] += [door["url"] for door in doors if door["owner"] in victims]
 
     def kill_everything(self):
         self.harm("kill the directory and", *self.nodes)
