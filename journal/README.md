@@ -117,6 +117,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 
 **What it costs**
 
+- [Where the time of a drain goes](where-the-time-goes.md): phases, cores and limits of the large workloads, after each big change.
 - [What the fixes since 9b4b1d2f cost](cost-since-9b4b1d2f.md): speed, availability, formats and protocols.
 - [Promises that were weakened, and where each stands](weakened-promises.md)
 - [Leads](leads.md): what testers have seen or read, and nobody has traced.
