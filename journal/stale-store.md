@@ -32,7 +32,7 @@ It still makes its own proofs, so one that is alone on the copy is outvoted and 
 ## Accepting
 
 The order alone would leave a new index that builds on lost ones, and awake actors whose uploads build on lost packs. So the node writes a whole index and all its awake actors anew.
-For the same reason no actor falls asleep while the store is stale.
+We also forbade sleep while the store is stale, and took that out again: no story failed without it, since an actor that has run must upload before it sleeps.
 
 ## The cost, and what is left
 

@@ -32,8 +32,7 @@ impl Slot {
     pub(in crate::host) fn place_to_sleep(&self, cx: &Context) -> Option<Place> {
         let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image())
             && self.snapshot_job == SnapshotJob::None;
-        // A stale store may lack its image, which is then only in memory.
-        let first = self.image.only_extent().filter(|_| is_bare && !cx.store.is_stale())?;
+        let first = self.image.only_extent().filter(|_| is_bare)?;
         Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
     }
 }
