@@ -29,6 +29,8 @@ pub(crate) struct Objects {
     /// The objects that are damaged or missing, as they were. The fault may be only in the reads, so a write replaces these too.
     pub(crate) damaged: BTreeMap<String, Bytes>,
     pub(crate) was_damaged: bool,
+    /// The lengths that objects were cut to.
+    cuts: BTreeSet<(String, usize)>,
     /// Puts and deletes that land only when the cluster has long forgotten them.
     pub(crate) limbo: Vec<ObjectRequest>,
     pub(crate) last_put: Micros,
@@ -52,8 +54,10 @@ pub(crate) fn is_index(key: &str) -> bool {
 }
 
 /// Whether two writes of an object differ only where one has zeros. A late copy of either may land last.
-fn is_blanked(old: &[u8], new: &[u8]) -> bool {
-    old.len() == new.len() && old.iter().zip(new).all(|(old, new)| old == new || *old.min(new) == 0)
+/// An object that a fault has cut short is blanked at that length, and its end then counts as zeros.
+fn is_blanked(old: &[u8], new: &[u8], was_cut_to: impl Fn(usize) -> bool) -> bool {
+    (old.len() == new.len() || was_cut_to(old.len().min(new.len())))
+        && old.iter().zip(new).all(|(old, new)| old == new || *old.min(new) == 0)
 }
 
 fn is_of_proof(request: &ObjectRequest) -> bool {
@@ -117,7 +121,10 @@ impl Objects {
         self.was_damaged = true;
         match random.u8(..3) {
             0 => return,
-            1 => bytes.truncate(at),
+            1 => {
+                bytes.truncate(at);
+                self.cuts.insert((key.into(), at));
+            }
             _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1),
         }
         self.stored.insert(key.into(), bytes.into());
@@ -264,7 +271,8 @@ impl World {
             _ if is_of_proof(&request) => {}
             ObjectRequest::Put { key, parts } => {
                 let (new, objects) = (parts.concat(), &self.objects);
-                let fits = |old: &Bytes| is_blanked(old, &new);
+                let was_cut_to = |len| objects.cuts.contains(&(key.clone(), len));
+                let fits = |old: &Bytes| is_blanked(old, &new, was_cut_to);
                 let is_sound =
                     objects.damaged.get(key).or(objects.stored.get(key)).is_none_or(fits);
                 ensure!(is_sound, Contract, "the object {key} was written twice, differently");
