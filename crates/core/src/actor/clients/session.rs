@@ -344,7 +344,7 @@ impl Session {
     ) -> bool {
         if by.epoch < self.holder.epoch {
             let receipt = self.receipt(feed).as_of(0);
-            out.push(Outgoing::news(by.node, receipt, self.attached(watches_presence)));
+            out.push(Outgoing::news(by.node, receipt, self.attached(feed, watches_presence)));
             return false;
         }
         // What was the newest before an absence is of no use after it.
@@ -361,7 +361,7 @@ impl Session {
         if has_more && matches!(wanted, Wanted::OneOrUpTo(_)) {
             self.unread.begin_round(feed, delivered);
         }
-        self.tell(feed, self.attached(watches_presence), out);
+        self.tell(feed, self.attached(feed, watches_presence), out);
         self.tell_if_closed(feed, out);
         true
     }
@@ -389,9 +389,10 @@ impl Session {
         false
     }
 
-    pub(in crate::actor) fn attached(&self, watches_presence: bool) -> News {
+    pub(in crate::actor) fn attached(&self, feed: &Feed, watches_presence: bool) -> News {
         let (taken, forgotten) = (self.taken(), self.unread.forgotten());
-        News::Attached { epoch: self.holder.epoch, taken, forgotten, watches_presence }
+        let made = self.unread.last_seq(feed);
+        News::Attached { epoch: self.holder.epoch, taken, made, forgotten, watches_presence }
     }
 
     /// Closes the session behind its deliveries, if it was admitted to those.

@@ -6,12 +6,13 @@
 //! [`Entry::Interrupted`].
 
 use bytes::Bytes;
-use decant_wire::{Binding, Code, Failure};
+use decant_wire::Binding;
 
 use super::runtime_state::RuntimeState;
 use crate::actor::Actor;
 use crate::actor::turns::run::Run;
 use crate::actor::turns::turn::{Entry, Input};
+use crate::api::errors::went_back;
 use crate::encoding::{encode, encode_into, take_stored};
 use crate::time::WallTime;
 
@@ -38,11 +39,6 @@ pub(crate) fn time_of(mut entries: &[u8]) -> Option<WallTime> {
             return Some(turn.time);
         }
     }
-}
-
-pub(in crate::actor) fn went_back() -> Failure {
-    let reason = "the actor went back to an earlier state, and may lack its last turns; join again";
-    Failure::new(Code::Expired, reason)
 }
 
 impl RuntimeState {

@@ -317,7 +317,11 @@ impl RuntimeState {
                 if sink.is_live {
                     session.contact = Contact::Attached;
                 }
-                session.tell(&sessions.feed, session.attached(watches_presence), out);
+                session.tell(
+                    &sessions.feed,
+                    session.attached(&sessions.feed, watches_presence),
+                    out,
+                );
                 sessions.all.insert(id, Box::new(session));
                 // The game must not hear that a session has left while that is open again.
                 self.parking.remove_all(

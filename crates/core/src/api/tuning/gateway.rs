@@ -32,6 +32,9 @@ pub(crate) const LONGEST_DOUBT: Duration = secs(60);
 /// A join is asked for again if it may have been on its way for this part of `session_timeout`. An actor
 /// remembers a client that is away for half a timeout longer than a repeat may be old, which covers this.
 pub(crate) const JOIN_DELAYS_PER_TIMEOUT: u32 = 4;
+/// Status counts up to so many subjects whose clients were ahead of their actors, until none has been added for this long.
+pub(crate) const MOST_CLIENTS_AHEAD: usize = 10_000;
+pub(crate) const CLIENTS_AHEAD_COUNT_FOR: Duration = secs(24 * 3600);
 /// How often in a `session_timeout` a client is told that its join still waits for the actor.
 pub(crate) const JOIN_REPORTS_PER_TIMEOUT: u32 = 8;
 /// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.

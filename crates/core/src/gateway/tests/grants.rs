@@ -31,7 +31,7 @@ impl Cramped {
         let (session, epoch) =
             (self.connection().session.with_channel(Channel(1)), self.connection().epoch);
         let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
-        let news = News::Attached { epoch, taken, forgotten: 0, watches_presence: false };
+        let news = News::Attached { epoch, taken, made: 9, forgotten: 0, watches_presence: false };
         self.gateway.handle_dispatch(&mut self.cx, Dispatch { to: vec![receipt], news });
     }
 
@@ -332,7 +332,8 @@ fn a_large_view_takes_turns_with_deliveries_that_stay_behind() {
         let receipt = Receipt { session, binding: Binding(1), seq, ack: 0, last_failure: 0 };
         it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
     };
-    let attached = News::Attached { epoch, taken: 0, forgotten: 0, watches_presence: false };
+    let attached =
+        News::Attached { epoch, taken: 0, made: 9, forgotten: 0, watches_presence: false };
     let change = |base| {
         let (base, version, body) = (Version(base), Version(base + 1), vec![0; 1 << 20].into());
         News::View(ViewNews::Change { base, version, is_whole: true, body })
@@ -518,5 +519,27 @@ fn a_client_beyond_its_window_is_told_if_its_actor_waits_for_its_unread_confirma
         }
         it.answer_attach(if is_actor_only_slow { 5 } else { 1 });
         assert_eq!(it.gateway.has(Cramped::ID), stays, "should stay: {stays}");
+    }
+}
+
+#[test]
+fn a_client_that_is_ahead_of_its_actor_has_that_channel_closed_and_is_counted() {
+    for (ack, received, is_ahead) in [(3, 9, false), (4, 9, true), (3, 10, true)] {
+        let mut it = Cramped::with(Config::default(), false, false);
+        let (channel, actor, binding) = (Channel(1), "room/1".parse().unwrap(), Binding(1));
+        it.handle(ClientEvent::Frame(ClientFrame::Resume {
+            channel,
+            actor,
+            binding,
+            ack,
+            received,
+        }));
+        it.answer_attach(3);
+        let why = crate::api::errors::went_back();
+        assert_eq!(it.frames().contains(&DoorFrame::Closed { channel, ack, why }), is_ahead);
+        assert_eq!(it.connection().channels.is_empty(), is_ahead);
+        it.gateway.tick(&mut it.cx);
+        let warning = crate::gateway::ahead::warning(&it.cx);
+        assert_eq!(warning.is_some_and(|it| it.contains("of 1 subject")), is_ahead);
     }
 }
