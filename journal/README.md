@@ -54,7 +54,8 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Stalls](stalls.md): the four causes of the rare bad drain. *Partly superseded.*
 - [Rolls](rolls.md): why the worst moment of a roll came after its last drain. *Partly superseded.*
 - [Overload](overload.md): what a starved cluster does, and what kept it from coming back. *Partly superseded.*
-- [One clock for the cluster](cluster-clock.md): why timers no longer guess whether a clock has jumped.
+- [One clock for the cluster](cluster-clock.md): why timers no longer guess whether a clock has jumped. *Partly superseded.*
+- [The time is chosen once](time-is-chosen-once.md): one write to the directory, in place of each node's guess whether the time may still step.
 - [A join bears the cluster's time](joins-bear-the-clusters-time.md): why the libraries no longer count their devices' sleeps.
 - [Disks that go back together](old-disks.md): the object store as the witness of a log's last checkpoint.
 - [Erasure beside a stopped actor](erasure-beside-stopped-actors.md): blanking an object that can't be deleted.

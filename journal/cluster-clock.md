@@ -1,5 +1,7 @@
 # One clock for the cluster
 
+*Large steps, and the first time after a stop, are now decided as in [The time is chosen once](time-is-chosen-once.md).*
+
 **The problem.** Timers were meant to keep true time whatever the wall clocks did. So nodes counted an *uptime* by their monotonic clocks, each actor logged an *anchor* in it,
 and timers were postponed by whatever looked like a jump. No observation tells a jump of the wall clocks from a pause that the monotonic clocks have left out.
 Twelve bugs were mended in that guess, and it still left timers early or late, and a repeating one short of firings.

@@ -44,6 +44,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A client that read everything was closed as too slow for a burst of asks](a-burst-of-asks-was-too-slow.md)
 - [A client that read little for 90 s was reset](an-unread-client-was-reset.md)
 - [A client that timed its reading was never to blame](timed-reading-earned-excuses.md)
+- [A client that was ahead of its actor was called malformed](a-client-was-ahead-of-its-actor.md)
 - [A client was closed as too slow after a slow handover](closed-after-a-slow-handover.md)
 - [A client was closed as too slow in a slow handover](closed-in-a-slow-handover.md)
 - [A client was closed for answers that it had no time to confirm](answers-came-too-fast-to-confirm.md)

@@ -1,5 +1,7 @@
 # After a step of the cluster's clock, a call with a key ran twice
 
+*Both fixes are replaced by [a steady time that outlasts a stop](../time-is-chosen-once.md).*
+
 **Found by** the tester who kept a cluster as its operator, a model; keeper-2.
 
 **How it showed.** A payment was answered, and `decant set-clock` stepped the clock by 26 hours. The payment's repeat, 4 s later, paid again.

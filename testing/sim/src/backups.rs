@@ -77,6 +77,7 @@ impl Attempt {
             format: first.format,
             time: first.time,
             cluster_time: cuts.values().map(|cut| cut.cluster_time).max().unwrap_or_default(),
+            clock_steps: cuts.values().map(|cut| cut.clock_steps).max().unwrap_or_default(),
             game_version: 1,
             address_key: first.address_key,
             generation: shards.map(|(_, generation)| *generation).max()?,

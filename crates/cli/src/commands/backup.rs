@@ -123,6 +123,7 @@ impl Backup {
             format: first.format,
             time: first.time,
             cluster_time: cuts.values().map(|cut| cut.cluster_time).max().unwrap_or_default(),
+            clock_steps: cuts.values().map(|cut| cut.clock_steps).max().unwrap_or_default(),
             game_version: nodes.iter().map(|node| node.identity.game_version).max().unwrap_or(0),
             address_key: first.address_key,
             generation: shards.map(|(_, generation)| *generation).max().unwrap_or_default(),

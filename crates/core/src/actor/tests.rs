@@ -415,7 +415,7 @@ fn the_answer_to_an_ask_that_was_deferred_before_a_salvage_waits_for_an_operator
 
         let answer = letter_of(&mut bank, Input::Timer(TimerId(7)), Vec::new()).unwrap();
         let runtime = &asker.actor.runtime;
-        let why = runtime.obstacle(&asker.setup, &answer, WallTime(0));
+        let why = runtime.obstacle(&asker.setup, &answer, Default::default());
         assert_eq!(why.as_ref().is_some_and(super::inputs::parking::may_have_run), is_parked);
         assert!(matches!(runtime.call_for(&answer), Some(Call::Answer { .. })));
     }
@@ -717,4 +717,22 @@ fn a_deletion_that_has_expired_sends_nothing_past_a_backlog() {
     let remedy = Some(OrderedRemedy { remedy: Remedy::Delete, order }.into());
     let report = Box::new(super::Visit { remedy, ..visit_of(node) }).run(&mut Unwatched, None);
     assert!(report.refusal.is_some() && inputs_of(&report).is_empty(), "{:?}", inputs_of(&report));
+}
+
+/// Its turn's time has an earlier step in it, and a step of two days follows.
+#[test]
+fn the_mark_of_a_call_is_kept_for_a_day_whatever_steps_the_clock_takes() {
+    let Node { mut setup, mut actor, .. } = Node::new();
+    setup.keeps_closed_streams = true;
+    let at = |hours: u64| WallTime(0) + Duration::from_secs(hours * 3600);
+    let then =
+        Message { name: crate::api::once::ONCE.into(), body: Bytes::from_static(&[0x91, 7]) };
+    let ask = crate::mail::Content::Ask { message: then.clone(), then, life: Default::default() };
+    let receipts = &mut actor.runtime.receipts;
+    receipts.note_letter(&deduplicator_of("shop", true, b"key"), &ask, at(1100));
+    let dropped_at = (1000..).find(|hour| {
+        receipts.sweep(&setup, at(hour + if *hour > 1000 { 148 } else { 100 }), at(*hour));
+        receipts.is_empty()
+    });
+    assert_eq!(dropped_at, Some(1024));
 }

@@ -74,6 +74,9 @@ pub struct Cut {
     /// The same by the cluster's clock.
     #[serde(default)]
     pub cluster_time: WallTime,
+    /// See [`Manifest::clock_steps`].
+    #[serde(default)]
+    pub clock_steps: std::time::Duration,
     /// The live nodes that it knew of, apart from those that were drained.
     pub members: BTreeSet<NodeId>,
     /// The shards that its log had committed.
@@ -160,6 +163,9 @@ pub struct Manifest {
     /// What the cluster's clock had reached by the last cut. It is 1970 in the backups of earlier versions.
     #[serde(default)]
     pub cluster_time: WallTime,
+    /// The sum of that clock's large steps, which the receipts of calls leave out.
+    #[serde(default)]
+    pub clock_steps: std::time::Duration,
     /// The newest version of the game that ran. An older one may not read its states.
     pub game_version: u32,
     /// The cluster's key for hashing addresses, which a restored cluster keeps.

@@ -213,6 +213,10 @@ pub struct Config {
     /// wasn't measured. It is off by default because no deadline ends a parked move, so its players
     /// may wait for ever. Turn it on only in a cluster for tests. See `journal/lab.md`.
     pub hold_points: bool,
+    /// Whether the cluster's time follows the machine's clock when that jumps ahead, so that timers are on time after
+    /// a laptop has slept. It is off because a wrong jump would fire timers early, which can't be undone. Only `--dev`
+    /// turns it on. See `journal/time-is-chosen-once.md`.
+    pub follows_clock_jumps: bool,
     /// Whether players hear the words of a panic. Only the test kit turns it on, since they may quote a state.
     pub shows_panics: bool,
     /// The cluster's doors.
@@ -335,6 +339,7 @@ impl Default for Config {
             rebalance: true,
             self_emptying: true,
             hold_points: false,
+            follows_clock_jumps: false,
             shows_panics: false,
             doors: DoorPool::default(),
             front: None,

@@ -265,7 +265,7 @@ pub struct Turn<'a> {
     pub address: &'a Address,
     /// The time of the turn. It never goes back for one actor.
     pub time: WallTime,
-    /// The cluster's time without its steps. It begins anew, as that time, after a stop of all nodes.
+    /// The cluster's time without the steps that operators have ordered.
     pub steady_time: WallTime,
     /// The name of the node that runs the turn.
     pub node: &'a str,

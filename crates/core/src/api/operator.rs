@@ -185,6 +185,10 @@ pub enum Refusal {
         "this node's clock differs from most of its neighbours'; first put the machines' clocks right"
     )]
     ClockOverruled,
+    #[error(
+        "another order has just set the cluster's clock, or is setting it; look at `decant status`"
+    )]
+    ClockIsBeingSet,
 }
 
 /// Where an actor runs, or would if it were sent a message.

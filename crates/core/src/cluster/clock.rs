@@ -8,20 +8,20 @@
 //! - The *cluster's time* is the wall time, unless some node or actor has seen a later one. It then runs
 //!   on from that, a little slowly, until the wall time has caught up. So it never goes back.
 //!
-//! A step ahead thus reaches every node for good, and fires timers early. So once most clocks have agreed with the
-//! time, or all have been heard, it is *settled*: it takes a large step only at an operator's word, and goes on by the monotonic clocks
-//! until then. One clock alone settles nothing.
+//! A step ahead reaches every node for good, and fires timers early. So the time is chosen once, before the first
+//! turn, and then takes a large step only by an operator's order. Both are a write of the directory's [`ClockRecord`].
 //!
-//! The first time, as after a stop of all nodes, goes by most clocks of a *panel*, which is the whole cluster unless
-//! that is large. A member of the panel whose neighbours call for a step asks the other members. Any other node asks
-//! one of them, and goes on from that one's time. All nodes use one panel, since among a thousand samples of their
-//! own one would be wrong. The clocks must also be most of the [`Electorate`], which has the machines that are down too.
+//! A node copies the time from the first pong that has it. It may choose only if no living member has the time,
+//! as after a stop of all nodes. It then goes by most clocks of a *panel*, which is the whole cluster unless that is
+//! large. All nodes use one panel, since among a thousand samples of their own one would be wrong. The clocks must
+//! also be most of the [`Electorate`], which has the machines that are down too.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use super::electorate::Electorate;
+use super::records::ClockRecord;
 use super::view::View;
 use crate::api::operator::Standing;
 use crate::api::tuning::fleet::CLOCK_PANEL;
@@ -37,12 +37,11 @@ use crate::time::{Instant, Now, WallTime};
 pub(crate) struct Times {
     /// The machine's wall clock.
     pub(crate) wall: WallTime,
-    /// The cluster's time, if the node knows it.
-    pub(crate) cluster: Option<WallTime>,
-    /// The same [without its steps](Clock::steady_time).
-    pub(crate) steady: Option<WallTime>,
-    pub(crate) is_settled: bool,
-    /// How many machines have a say in a large step.
+    /// The cluster's time, if the node knows it, and the same [without its steps](Clock::steady_time).
+    pub(crate) cluster: Option<(WallTime, WallTime)>,
+    /// The serial of the last [`ClockRecord`] that it has taken in.
+    pub(crate) serial: u64,
+    /// How many machines have a say in the choice of the time.
     pub(crate) electorate: usize,
 }
 
@@ -52,18 +51,25 @@ struct Reading {
     least: i128,
     most: i128,
     heard: Instant,
+    /// When it was asked, if it had no time. That counts only if it had this node's record, or it may just be choosing.
+    asked: Option<Instant>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Clock {
     /// This machine's clocks as they were last read, right or wrong.
     own: Now,
-    /// When those last jumped against each other, or the node started. No reading is older.
+    /// See [`Config::follows_clock_jumps`](crate::api::config::Config::follows_clock_jumps).
+    follows_jumps: bool,
+    /// When those clocks last jumped against each other, the node started, or another chose the time. No reading is older.
     jumped_at: Instant,
     needs_pongs: bool,
     readings: BTreeMap<NodeId, Reading>,
     /// How many other members live. That is unknown until it has read the directory.
     others: Option<usize>,
+    /// When it last saw a member die, which may have told another the time just before.
+    last_death: Instant,
+    record: ClockRecord,
     pub(crate) electorate: Electorate,
     /// Bounds on the median of its own clock and the readings, if those are of most neighbours.
     median: Option<Median>,
@@ -72,8 +78,6 @@ pub(crate) struct Clock {
     /// The other members of a large cluster's panel, if this node was on it at its last poll.
     panel: Vec<NodeId>,
     large_step: Option<CalledFor>,
-    /// The most that the cluster's time is ahead of the monotonic clock, if it had settled before this node knew it.
-    most_lead_of_time: Option<i128>,
     /// How many microseconds the monotonic clock has gained on the wall time, which the cluster's has yet to leave out.
     gain: u64,
     /// When it may next ask the panel.
@@ -82,12 +86,15 @@ pub(crate) struct Clock {
     wall_lead: i128,
     /// The cluster's time, once it is known.
     time: Option<WallTime>,
-    is_settled: bool,
-    /// The latest time that a peer or an actor has shown in this pass.
+    /// The sum of its large steps.
+    steps: Duration,
+    /// The time that this node would choose now, if it may.
+    proposal: Option<WallTime>,
+    /// The times in a pong that came while this node had none, and when that pong was asked for.
+    offer: Option<((WallTime, WallTime), Instant)>,
+    /// The latest time that a peer or an actor has shown in this pass, and the latest steady time of a peer.
     witnessed: Option<WallTime>,
-    /// The [steady time](Self::steady_time), and the latest that a peer has shown in this pass.
-    steady: Option<WallTime>,
-    witnessed_steady: Option<WallTime>,
+    witnessed_steady: WallTime,
 }
 
 /// Whose clocks are far ahead of the cluster's time.
@@ -108,27 +115,30 @@ struct Median {
 }
 
 impl Clock {
-    pub(crate) fn new(now: Now) -> Self {
+    pub(crate) fn new(now: Now, follows_jumps: bool) -> Self {
         Self {
             own: now,
+            follows_jumps,
             jumped_at: now.instant,
             needs_pongs: false,
             readings: BTreeMap::new(),
             others: None,
+            last_death: now.instant,
+            record: ClockRecord::default(),
             electorate: Electorate::default(),
             median: None,
             median_of_panel: None,
             panel: Vec::new(),
             large_step: None,
-            most_lead_of_time: None,
             gain: 0,
             next_poll: now.instant,
             wall_lead: lead(now.wall, now.instant),
             time: None,
-            is_settled: false,
+            steps: Duration::ZERO,
+            proposal: None,
+            offer: None,
             witnessed: None,
-            steady: None,
-            witnessed_steady: None,
+            witnessed_steady: WallTime::default(),
         }
     }
 
@@ -137,13 +147,9 @@ impl Clock {
         self.time.unwrap_or_default()
     }
 
-    /// What the cluster's time would be without its steps. Sessions age by this, and so do joins.
+    /// What the cluster's time would be without its large steps. Joins and the receipts of calls age by this.
     pub(crate) fn steady_time(&self) -> WallTime {
-        self.known_steady_time().unwrap_or(self.time())
-    }
-
-    fn known_steady_time(&self) -> Option<WallTime> {
-        self.steady.max(self.witnessed_steady)
+        WallTime(self.time().0.saturating_sub(self.steps.as_micros() as u64))
     }
 
     /// For a clock that only repeats another.
@@ -213,11 +219,50 @@ impl Clock {
     }
 
     pub(crate) fn for_a_peer(&self) -> Times {
-        let Self { time: cluster, is_settled, .. } = *self;
-        let steady = self.known_steady_time();
+        let cluster = self.time.map(|time| (time, self.steady_time()));
         // The living may include two runs of one machine, and a peer would wait for both for ever.
         let electorate = self.electorate.size(0, self.own.instant);
-        Times { wall: self.own.wall, cluster, steady, is_settled, electorate }
+        Times { wall: self.own.wall, cluster, serial: self.record.serial, electorate }
+    }
+
+    /// The time that it would choose now. There is none if a member may have the time.
+    pub(crate) fn proposal(&self) -> Option<WallTime> {
+        self.proposal.filter(|_| self.time.is_none())
+    }
+
+    /// Begins at the time that it has chosen, with the `steps` that the directory has.
+    pub(crate) fn start(&mut self, time: WallTime, steps: Duration) {
+        if self.time.is_none() {
+            (self.time, self.steps) = (self.witnessed.take().max(Some(time)), steps);
+        }
+    }
+
+    /// The sum of steps that would take the time to `wall`, unless it follows that by itself.
+    pub(crate) fn steps_to(&self, wall: WallTime) -> Option<Duration> {
+        (wall > self.time() + LARGE_STEP).then(|| wall.since(self.steady_time()))
+    }
+
+    /// Takes in the directory's record. If that has changed, another node has the time.
+    pub(crate) fn note_record(&mut self, record: ClockRecord) {
+        if std::mem::replace(&mut self.record, record) != record && self.time.is_none() {
+            (self.next_poll, self.proposal) = (self.own.instant, None);
+            self.forget_readings();
+        }
+    }
+
+    /// Goes on to a later time. A leap may be a step that it has yet to hear of, so the steady time waits for a pong.
+    fn advance_to(&mut self, later: Option<WallTime>) {
+        let Some((time, later)) = self.time.zip(later) else { return };
+        if later > time + LARGE_STEP {
+            self.steps += later.since(time);
+        }
+        self.time = Some(time.max(later));
+    }
+
+    fn forget_readings(&mut self) {
+        (self.jumped_at, self.needs_pongs, self.offer) = (self.own.instant, true, None);
+        self.readings.clear();
+        self.find_median();
     }
 
     /// How many microseconds this machine's clock is ahead of the wall time.
@@ -265,18 +310,17 @@ impl Clock {
         self.own = Now { instant, wall: at(instant, own) };
         if (own - lead(before.wall, before.instant)).abs() > tolerance {
             // Either clock may be the one that has jumped, so what was measured by them is void.
-            (self.jumped_at, self.needs_pongs, passed) = (instant, true, passed.min(TICK));
-            self.readings.clear();
-            self.find_median();
+            passed = passed.min(TICK);
+            self.forget_readings();
         }
         let heard = self.readings.len() + 1;
         self.electorate.note_living((self.living(), heard), self.time.is_some(), instant);
         if self.voters() != voters {
             self.find_median();
         }
-        let expected = self.time.map(|time| time + passed).max(self.witnessed);
+        let expected = self.time.map(|time| (time + passed).max(self.witnessed.unwrap_or(time)));
         self.run_on(passed);
-        self.large_step = None;
+        (self.large_step, self.proposal) = (None, None);
         if let Some(median) = self.median {
             let overruled_by = |least: i128, upper: Option<Reading>| match upper {
                 Some(upper) if own > upper.most + tolerance => upper.least,
@@ -302,7 +346,6 @@ impl Clock {
             _ => passed / SLEW,
         };
         self.time = self.time.map(|time| time + (passed - left_out - slew));
-        self.steady = self.steady.map(|time| time + passed);
     }
 
     /// NTP speeds up the monotonic clock of a machine that it corrects, which must not drive the cluster's on.
@@ -317,45 +360,37 @@ impl Clock {
     /// Goes on to the time of its neighbours' clocks, or else the panel's, unless that is a large step.
     fn follow(
         &mut self,
-        mut expected: Option<WallTime>,
+        expected: Option<WallTime>,
         of_neighbours: WallTime,
         of_panel: Option<WallTime>,
     ) {
-        // The earliest clock of a bare majority may be the only wrong one.
-        let is_early = self.time.is_none() && self.electorate.may_yet_change(self.own.instant);
-        let most = self.voters().min(CLOCK_PANEL) / 2 + 1;
-        let of_panel =
-            of_panel.filter(|it| !is_early || self.clocks_upto(*it, |it| it.least) >= most);
-        let latest = self.most_lead_of_time.map(|lead| at(self.own.instant, lead));
-        let is_passed = |it| of_panel.unwrap_or(of_neighbours) > it + LARGE_STEP;
-        let may_step = match self.time {
-            None => expected.is_none() || !self.awaits_a_member(),
-            Some(_) => !self.is_settled,
+        let Some(expected) = expected else {
+            self.large_step = Some(CalledFor::ByNeighbours);
+            self.proposal = of_panel.filter(|it| self.may_choose(*it));
+            return;
         };
-        if self.time.is_none() && latest.is_some_and(is_passed) {
-            self.time = expected;
-        } else if may_step {
-            (self.time, expected) = (self.time.max(of_panel), expected.max(of_panel));
-        }
-        // What was only stored says nothing of how long all nodes were down, so it vouches for no clock.
-        let expected = expected.filter(|_| self.time.or(self.known_steady_time()).is_some());
-        let is_near = |time: &WallTime| expected.is_some_and(|it| *time <= it + LARGE_STEP);
+        let is_near = |time: &WallTime| self.follows_jumps || *time <= expected + LARGE_STEP;
         self.large_step = match of_panel {
             _ if is_near(&of_neighbours) => None,
             Some(of_panel) if !is_near(&of_panel) => Some(CalledFor::ByThePanel),
             _ => Some(CalledFor::ByNeighbours),
         };
-        self.time = self.time.max([of_neighbours].into_iter().chain(of_panel).find(is_near));
-        // Most clocks never agree with the time of a tie, but turns run by it all the same.
-        let has_heard_all = self.time.is_some() && self.readings.len() >= self.asked().max(1);
-        self.is_settled |= of_panel.is_some() && (has_heard_all || self.has_reached_most_clocks());
+        self.advance_to([of_neighbours].into_iter().chain(of_panel).find(is_near));
     }
 
-    /// One that is silent, and not yet declared dead, may be the last that has the settled time.
-    fn awaits_a_member(&self) -> bool {
-        !self.is_settled
-            && self.readings.len() < self.asked()
-            && self.own.instant < self.jumped_at + ABSENT_CLOCKS_COUNT_FOR
+    /// Whether it has waited enough to choose this time, which most clocks have reached.
+    fn may_choose(&self, time: WallTime) -> bool {
+        // A member that is silent, and not yet declared dead, may be the last that has the time.
+        let answers = self.of_panel().filter(|it| it.asked >= Some(self.last_death));
+        let has_heard_all = answers.count() >= self.asked()
+            || self.own.instant >= self.jumped_at + ABSENT_CLOCKS_COUNT_FOR;
+        // The earliest clock of a bare majority may be the only wrong one.
+        let reached = lead(time + LARGE_STEP, self.own.instant);
+        let leads =
+            self.of_panel().map(|it| it.least).chain([lead(self.own.wall, self.own.instant)]);
+        let most_agree =
+            leads.filter(|it| *it <= reached).count() > self.voters().min(CLOCK_PANEL) / 2;
+        has_heard_all && (most_agree || !self.electorate.may_yet_change(self.own.instant))
     }
 
     /// How many others it asks for the time.
@@ -363,18 +398,9 @@ impl Clock {
         if self.is_small() { self.living() - 1 } else { self.panel.len() }
     }
 
-    fn has_reached_most_clocks(&self) -> bool {
-        self.clocks_upto(self.time(), |it| it.most) > self.voters().clamp(2, CLOCK_PANEL) / 2
-    }
-
-    /// How many of the panel's clocks are no large step ahead of `time`, by this `bound` of their readings.
-    fn clocks_upto(&self, time: WallTime, bound: fn(&Reading) -> i128) -> usize {
-        let reached = lead(time + LARGE_STEP, self.own.instant);
-        let on_panel =
-            self.readings.iter().filter(|it| self.is_small() || self.panel.contains(it.0));
-        let leads =
-            on_panel.map(|(_, it)| bound(it)).chain([lead(self.own.wall, self.own.instant)]);
-        leads.filter(|it| *it <= reached).count()
+    fn of_panel(&self) -> impl Iterator<Item = &Reading> {
+        let readings = self.readings.iter();
+        readings.filter(|it| self.is_small() || self.panel.contains(it.0)).map(|it| it.1)
     }
 
     /// Notes that the cluster's time has reached `time`. That counts from the next pass.
@@ -386,10 +412,18 @@ impl Clock {
     /// be dated from before its pong was sent, so doing that at once would let nodes drive each other on.
     pub(crate) fn begin_pass(&mut self, now: Now) -> Now {
         let now = self.read(now);
-        if self.time.is_some() {
-            self.time = self.time.max(self.witnessed.take());
+        if let Some(((time, steady), asked)) = self.offer.take().filter(|_| self.time.is_none()) {
+            // A slow pong is behind by up to its round trip. The wall time says by how much, if it fits.
+            let (latest, wall) = (time + self.own.instant.since(asked), now.wall);
+            let copy = if wall <= latest + LARGE_STEP { wall.clamp(time, latest) } else { time };
+            (self.time, self.steps) = (Some(copy), time.since(steady));
         }
-        self.steady = self.steady.max(self.witnessed_steady.take()).or(self.time);
+        if self.time.is_some() {
+            let witnessed = self.witnessed.take();
+            self.advance_to(witnessed);
+            self.steps =
+                self.steps.min(self.time().since(std::mem::take(&mut self.witnessed_steady)));
+        }
         now
     }
 
@@ -397,29 +431,34 @@ impl Clock {
     pub(crate) fn hear(
         &mut self,
         peer: NodeId,
-        Times { wall, cluster, steady, is_settled, electorate }: Times,
+        Times { wall, cluster, serial, electorate }: Times,
         asked: Instant,
     ) {
-        self.witnessed_steady = self.witnessed_steady.max(steady);
-        cluster.into_iter().for_each(|time| self.witness(time));
+        if let Some((time, steady)) = cluster {
+            self.witness(time);
+            self.witnessed_steady = self.witnessed_steady.max(steady);
+        }
         if self.time.is_none() {
             self.electorate.hear(electorate);
         }
         if asked < self.jumped_at {
             return;
         }
-        self.is_settled |= is_settled && cluster.is_some();
-        if let (None, Some(time), true) = (self.time, cluster, is_settled) {
-            let most = lead(time, asked);
-            self.most_lead_of_time = Some(self.most_lead_of_time.map_or(most, |it| it.min(most)));
+        if self.time.is_none() {
+            self.offer = cluster.map(|it| (it, asked)).or(self.offer);
         }
         let heard = self.own.instant;
-        let new = Reading { least: lead(wall, heard), most: lead(wall, asked), heard };
+        let new = Reading {
+            least: lead(wall, heard),
+            most: lead(wall, asked),
+            heard,
+            asked: (serial == self.record.serial && cluster.is_none()).then_some(asked),
+        };
         // A slow pong says little, so an earlier one counts too, unless they contradict each other.
         let both = self.readings.get(&peer).map(|old| Reading {
             least: old.least.max(new.least),
             most: old.most.min(new.most),
-            heard,
+            ..new
         });
         self.readings.insert(peer, both.filter(|it| it.least <= it.most).unwrap_or(new));
         if self.readings.len() > CLOCKS_COMPARED {
@@ -433,6 +472,9 @@ impl Clock {
     /// Notes how many other members live, and which nodes have `died`.
     pub(crate) fn follow_members(&mut self, others: usize, died: &[NodeId]) {
         self.others = Some(others);
+        if !died.is_empty() {
+            self.last_death = self.own.instant;
+        }
         self.readings.retain(|peer, _| !died.contains(peer));
         self.find_median();
         self.needs_pongs |= !self.has_majority();
@@ -464,7 +506,8 @@ impl Clock {
         // So many clocks, this node's among them, may be behind a time that the majority has reached.
         let spare = (count + 1).checked_sub(majority)?;
         let heard = self.own.instant;
-        let nth = |n: usize| Some(Reading { least: *least.get(n)?, most: most[n], heard });
+        let nth =
+            |n: usize| Some(Reading { least: *least.get(n)?, most: most[n], heard, asked: None });
         let least = spare.checked_sub(1).map_or(i128::MIN, |n| least[n]);
         Some(Median { least, half: nth(spare), most: nth(count.div_ceil(2)) })
     }
@@ -500,24 +543,27 @@ mod tests {
     }
 
     fn of_a_new_node(wall: u64) -> Times {
-        Times {
-            wall: WallTime(wall),
-            cluster: None,
-            steady: None,
-            is_settled: false,
-            electorate: 0,
-        }
+        Times { wall: WallTime(wall), cluster: None, serial: 0, electorate: 0 }
+    }
+
+    /// A pass in which its write to the directory wins at once.
+    fn choose(clock: &mut Clock) -> Now {
+        let now = clock.begin_pass(clock.own);
+        clock.proposal().into_iter().for_each(|time| clock.start(time, Duration::ZERO));
+        clock.begin_pass(clock.own);
+        now
     }
 
     /// The clock of a node whose own said `own` as it pinged its neighbours. Their pongs `took` so long.
     fn after_pongs(own: u64, neighbours: usize, pongs: &[u64], took: u64) -> Clock {
-        let mut clock = Clock::new(now(0, own));
+        let mut clock = Clock::new(now(0, own), false);
         clock.follow_members(neighbours, &[]);
         clock.read(now(took, own + took));
         for (peer, wall) in (0..).zip(pongs) {
             clock.hear(NodeId(peer), of_a_new_node(*wall), Instant(0));
-            clock.begin_pass(clock.own);
+            choose(&mut clock);
         }
+        choose(&mut clock);
         clock
     }
 
@@ -547,20 +593,60 @@ mod tests {
     }
 
     #[test]
-    fn a_new_node_has_no_time_until_a_majority_has_told_it() {
-        assert!(!after_pongs(AHEAD, 4, &[AHEAD], 5 * SECOND).is_set());
-        assert!(after_pongs(AHEAD, 4, &[AHEAD, NOON], 0).is_set());
+    fn a_new_node_has_no_time_until_all_have_told_it_or_a_majority_has_for_ten_seconds() {
+        assert!(!after_pongs(AHEAD, 4, &[AHEAD], 15 * SECOND).is_set());
+        assert!(!after_pongs(AHEAD, 4, &[AHEAD, NOON], 9 * SECOND).is_set());
+        assert!(after_pongs(AHEAD, 4, &[AHEAD, NOON], 10 * SECOND).is_set());
+        assert!(after_pongs(AHEAD, 4, &[AHEAD, NOON, NOON, NOON], 0).is_set());
+    }
+
+    #[test]
+    fn a_node_whose_rival_has_won_the_choice_copies_its_time_and_chooses_no_other() {
+        let mut clock = Clock::new(now(0, AHEAD), false);
+        clock.follow_members(1, &[]);
+        let rival = of_a_new_node(AHEAD);
+        clock.hear(NodeId(1), rival, Instant(0));
+        clock.begin_pass(now(20 * SECOND, AHEAD + 20 * SECOND));
+        assert!(clock.proposal().is_some());
+        clock.note_record(ClockRecord { serial: 1, ..ClockRecord::default() });
+        let cluster = Some((WallTime(NOON), WallTime(BEHIND)));
+        for (pong, time) in [(rival, 0), (Times { cluster, serial: 1, ..rival }, NOON)] {
+            clock.hear(NodeId(1), pong, clock.own.instant);
+            choose(&mut clock);
+            assert_eq!(clock.time().0, time);
+        }
+        assert_eq!(clock.steady_time().0, BEHIND);
+    }
+
+    /// It may come with a letter or a pong, in either order.
+    #[test]
+    fn a_step_is_taken_once_and_is_never_part_of_the_steady_time() {
+        let news: [fn(&mut Clock); 2] = [
+            |clock| clock.witness(WallTime(AHEAD)),
+            |clock| {
+                let cluster = Some((WallTime(AHEAD), WallTime(NOON)));
+                clock.hear(NodeId(0), Times { cluster, ..of_a_new_node(AHEAD) }, Instant(0));
+            },
+        ];
+        for order in [[0, 1], [1, 0]] {
+            let mut clock = after_pongs(NOON, 2, &[NOON, NOON], 0);
+            for next in order {
+                news[next](&mut clock);
+                clock.begin_pass(clock.own);
+                assert_eq!((clock.time().0, clock.steady_time().0), (AHEAD, NOON), "{order:?}");
+            }
+        }
     }
 
     /// Its first pong makes a tie, which goes to the earlier clock.
     #[test]
     fn a_stored_time_does_not_let_one_clock_that_is_behind_set_the_first_time() {
-        let mut clock = Clock::new(now(0, NOON));
+        let mut clock = Clock::new(now(0, NOON), false);
         clock.witness(WallTime(NOON - 60 * SECOND));
         clock.follow_members(2, &[]);
         for (peer, wall, time) in [(0, BEHIND, 0), (1, NOON, NOON)] {
             clock.hear(NodeId(peer), of_a_new_node(wall), Instant(0));
-            assert_eq!((clock.begin_pass(clock.own).wall.0, clock.time().0), (NOON, time));
+            assert_eq!((choose(&mut clock).wall.0, clock.time().0), (NOON, time));
         }
     }
 
@@ -605,10 +691,12 @@ mod tests {
     }
 
     #[test]
-    fn a_cluster_of_one_node_follows_its_clock_out_of_a_sleep() {
-        let mut clock = after_pongs(NOON, 0, &[], 0);
-        clock.begin_pass(now(0, AHEAD));
-        assert_eq!((clock.is_set(), clock.time().0), (true, AHEAD));
+    fn only_a_developers_node_follows_its_clock_out_of_a_sleep() {
+        for (follows_jumps, time) in [(true, AHEAD), (false, NOON)] {
+            let mut clock = Clock { follows_jumps, ..after_pongs(NOON, 0, &[], 0) };
+            clock.begin_pass(now(0, AHEAD));
+            assert_eq!((clock.is_set(), clock.time().0), (follows_jumps, time));
+        }
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! How many machines have a say in a large step of the cluster's clock.
+//! How many machines have a say in the choice of the cluster's time.
 //!
 //! Those that are up may be a minority, as after a stop of all nodes, when the machines that don't wait for NTP
 //! start first. So the absent count too, until as many nodes as a log has replicas have waited a while for them.

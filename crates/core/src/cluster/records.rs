@@ -3,6 +3,8 @@
 //! A key never returns to a value that it had before, so a delayed transaction always fails its
 //! condition.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::view::View;
@@ -19,6 +21,20 @@ pub(crate) const STANDING: &str = "standing/";
 pub(crate) const EMPTYING: &str = "emptying";
 /// `door/IP:PORT` holds a [`DoorRecord`](super::door_record::DoorRecord).
 pub(crate) const DOOR: &str = "door/";
+
+/// Holds a [`ClockRecord`].
+pub(crate) const CLOCK: &str = "clock";
+
+/// Whoever chooses [the cluster's time](super::clock), or steps it by order, swaps this record.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClockRecord {
+    /// Goes up with each write.
+    pub(crate) serial: u64,
+    /// The node that wrote it. A rival would take a record like its own for a win.
+    pub(crate) by: Option<NodeId>,
+    /// The sum of the steps that operators have ordered.
+    pub(crate) steps: Duration,
+}
 
 /// The key that names the last node that was removed among those whose names hash alike, and its
 /// present value.

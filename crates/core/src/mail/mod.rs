@@ -337,8 +337,8 @@ pub(crate) enum News {
     Attached {
         epoch: Epoch,
         taken: u64,
-        /// The number of its last delivery.
-        made: u64,
+        /// The number of its last delivery, unless the session is closed, and may have dropped some.
+        made: Option<u64>,
         /// The last delivery that it can't send again, because the client has confirmed it.
         forgotten: u64,
         /// Whether the actor wants to be told when the client falls silent.

@@ -117,14 +117,7 @@ impl Node {
                 self.order_drain(ticket, deadline);
                 return Ok(None);
             }
-            Command::SetClock if !(cx.clock.is_set() && cx.clock.has_majority()) => {
-                return Err(Refusal::NotReady);
-            }
-            Command::SetClock if cx.clock.is_overruled() => return Err(Refusal::ClockOverruled),
-            Command::SetClock => {
-                let wall = cx.now.wall;
-                cx.clock.witness(wall);
-            }
+            Command::SetClock => return self.clock_writes.set_clock(cx, ticket),
             Command::AcceptStore => {
                 if self.proof.accept_store(cx) {
                     self.host.store_all_anew();

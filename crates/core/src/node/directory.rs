@@ -62,6 +62,7 @@ impl Node {
             }
             cx.clock.follow_members(others, &changes.died);
         }
+        self.clock_writes.follow_record(cx);
         if changes.is_snapshot {
             cx.clock.witness(Collector::time_of_last_round(cx));
         }

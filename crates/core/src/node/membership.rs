@@ -77,6 +77,11 @@ impl Membership {
         matches!(self, Self::Joined)
     }
 
+    /// Whether the directory has it as a member, so that its writes can win.
+    pub(crate) fn is_listed(&self) -> bool {
+        !matches!(self, Self::Outside | Self::Joining(_))
+    }
+
     pub(crate) fn is_founding(&self) -> bool {
         matches!(self, Self::Restoring(..) | Self::Logging(..) | Self::Founding(..))
     }
@@ -118,6 +123,8 @@ impl Membership {
             // A node whose disk has failed is draining, and may be closing its log already.
             Self::Waiting(since) if may_found(cx, since) && log.is_open() && !cx.is_cordoned() => {
                 match cx.view.value::<Manifest>(RESTORED) {
+                    // The choice of the time needs the directory, which a founded cluster must do without.
+                    _ if !cx.clock.is_known() => return,
                     // Its generation and its alarms would go by one machine's clock.
                     Some(_) if !cx.clock.is_set() => return,
                     // Otherwise the first actor to wake would make the time leap, and fire new timers early.

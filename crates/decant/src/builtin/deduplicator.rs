@@ -16,8 +16,8 @@ use decant_core::api::calls::{
 use decant_core::api::game::has_run;
 use decant_core::api::once::{self, ONCE};
 use decant_core::api::tuning::calls::{
-    ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DEDUPLICATOR_SWEEP, DEDUPLICATOR_SWEEP_LEEWAY,
-    PLAYER_RECEIPT_BYTES, RECEIPT_BYTES, RECEIPTS_KEPT, RUNNING_KEY_COUNTS_FOR,
+    ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DEDUPLICATOR_SWEEP, PLAYER_RECEIPT_BYTES,
+    RECEIPT_BYTES, RECEIPTS_KEPT, RECEIPTS_LEEWAY, RUNNING_KEY_COUNTS_FOR,
     RUNNING_KEYS_OF_A_PLAYER, UNANSWERED_KEYS_OF_A_PLAYER, WAITING_REPEATS,
 };
 use decant_core::api::tuning::limits::MAX_BODY_BYTES;
@@ -29,11 +29,12 @@ use crate::{
     Sender, SessionId, Set, message,
 };
 
-#[data(retired = "overtaking")]
+#[data(retired = "overtaking", retired = "swept_at")]
+#[data(retired = "whole_periods", retired = "swept_steadily_at")]
 #[derive(Default)]
 pub(crate) struct Deduplicator {
     receipts: Map<String, Receipt>,
-    /// The keys of the calls that have ended, by when they did.
+    /// The keys of the calls that have ended, by when they did. That is the steady time, so no step of the clock ages them.
     by_age: Set<(SystemTime, String)>,
     receipt_bytes: u64,
     /// The actors that a player has called since the last sweep.
@@ -55,15 +56,6 @@ pub(crate) struct Deduplicator {
     /// The twins that had no key at all. They needn't be asked until they have asked here.
     #[data(added)]
     empty_twins: Set<Address>,
-    /// When it started, or was last swept.
-    #[data(added)]
-    swept_at: Option<SystemTime>,
-    /// The beginnings of the last periods that were swept on time. Receipts age only in those, since the clock can step.
-    #[data(added)]
-    whole_periods: Set<SystemTime>,
-    /// The steady time of `swept_at`.
-    #[data(added)]
-    swept_steadily_at: Option<SystemTime>,
 }
 
 /// Asks a twin whether a call has run.
@@ -157,7 +149,6 @@ impl Actor for Deduplicator {
     }
 
     fn on_start(&mut self, cx: &mut Context<Self>) {
-        (self.swept_at, self.swept_steadily_at) = (Some(cx.now()), Some(cx.steady_time()));
         cx.tick(DEDUPLICATOR_SWEEP, Missed::Skip, Sweep);
     }
 
@@ -281,7 +272,7 @@ impl Deduplicator {
         let fingerprint = call.key.as_ref().map_or(0, |it| it.fingerprint);
         let (digest, progress) = (Some(digest_of(call)), Progress::Running(Vec::new()));
         self.receipts.insert(key.clone(), Receipt { fingerprint, digest, progress });
-        self.end_receipt(key, Some(outcome.clone()), cx.now());
+        self.end_receipt(key, Some(outcome.clone()), cx.steady_time());
         Ok(outcome)
     }
 
@@ -401,7 +392,7 @@ impl Deduplicator {
                     cx.answer(twin, if has_run { Found::HasRun } else { Found::NotThisCall });
                 }
                 let is_kept = has_run || is_final_failure(&outcome);
-                self.end_receipt(key, is_kept.then(|| outcome.clone()), cx.now())
+                self.end_receipt(key, is_kept.then(|| outcome.clone()), cx.steady_time())
             }
         };
         askers.into_iter().for_each(|asker| cx.answer(asker, outcome.clone()));
@@ -483,29 +474,15 @@ impl Receipt {
 impl Handle<Sweep> for Deduplicator {
     fn handle(&mut self, _: Sweep, cx: &mut Context<Self>) {
         self.called.clear();
-        self.drop_old_receipts(cx.now(), cx.steady_time());
+        self.drop_old_receipts(cx.steady_time());
         self.end_if_idle(cx);
     }
 }
 
 impl Deduplicator {
-    fn drop_old_receipts(&mut self, now: SystemTime, steady: SystemTime) {
-        let began = self.swept_steadily_at.replace(steady);
-        let has_passed =
-            began.is_some_and(|it| it + DEDUPLICATOR_SWEEP <= steady + DEDUPLICATOR_SWEEP_LEEWAY);
-        let is_whole = |began: &SystemTime| {
-            let span = now.duration_since(*began);
-            has_passed
-                && span.is_ok_and(|it| it.abs_diff(DEDUPLICATOR_SWEEP) <= DEDUPLICATOR_SWEEP_LEEWAY)
-        };
-        self.whole_periods.extend(self.swept_at.replace(now).filter(is_whole));
-        // One more, for the leeway, and since the steady time begins anew after a stop of all nodes.
-        if self.whole_periods.len() as u64 <= RECEIPTS_KEPT.as_secs() / DEDUPLICATOR_SWEEP.as_secs()
-        {
-            return;
-        }
-        let long_ago = self.whole_periods.pop_first().expect("they were just counted");
-        while self.by_age.first().is_some_and(|(ended, _)| *ended <= long_ago) {
+    fn drop_old_receipts(&mut self, steady: SystemTime) {
+        let is_old = |ended: SystemTime| ended + RECEIPTS_KEPT + RECEIPTS_LEEWAY <= steady;
+        while self.by_age.first().is_some_and(|(ended, _)| is_old(*ended)) {
             let (_, key) = self.by_age.pop_first().expect("it was just seen");
             let receipt = self.receipts.remove(&key).expect("each key has its receipt");
             self.receipt_bytes -= receipt.weight(&key);
@@ -513,53 +490,18 @@ impl Deduplicator {
     }
 }
 
-/// The call ends a minute before a sweep, and the clock steps just after that sweep.
 #[test]
-fn no_step_of_the_clock_takes_from_the_day_for_which_a_receipt_is_kept() {
-    use std::time::Duration;
-    let at = |minutes: u64| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minutes);
-    for step in [0, 30, 59, 61, 90, 26 * 60, 26 * 60 + 59, 1_000_000] {
-        let mut deduplicator = Deduplicator { swept_at: Some(at(0)), ..Deduplicator::default() };
-        let progress = Progress::Running(Vec::new());
-        deduplicator
-            .receipts
-            .insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
-        deduplicator.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(59));
-        deduplicator.drop_old_receipts(at(60), at(60));
-        let mut sweeps = (60 + step..).filter(|it| *it > 60 && (it % 60 == 0 || *it == 60 + step));
-        let dropped_at = sweeps.find(|minute| {
-            if step >= 60 || minute % 60 == 0 {
-                deduplicator.drop_old_receipts(at(*minute), at(*minute - step));
-            }
-            deduplicator.receipts.is_empty()
-        });
-        let kept = dropped_at.unwrap() - step - 59;
-        assert!(
-            (24 * 60..=27 * 60).contains(&kept),
-            "kept for {kept} minutes with a step of {step}"
-        );
-    }
-}
-
-/// Each step falls between two sweeps, so all of those are on time by the cluster's clock.
-#[test]
-fn many_small_steps_of_the_clock_take_nothing_from_that_day_either() {
-    use std::time::Duration;
-    let at = |minutes: u64| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minutes);
-    for (steps, minutes) in [(0, 0), (3, 50), (30, 59), (100, 1), (100, 5)] {
-        let mut deduplicator = Deduplicator::default();
-        let progress = Progress::Running(Vec::new());
-        deduplicator
-            .receipts
-            .insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
-        deduplicator.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(0));
-        let kept = (0..200).find_map(|hour| {
-            let passed = 60 * hour - minutes * hour.min(steps);
-            deduplicator.drop_old_receipts(at(60 * hour), at(passed));
-            deduplicator.receipts.is_empty().then_some(passed)
-        });
-        assert!(kept.unwrap() >= 24 * 60, "kept for {kept:?} minutes with {steps} of {minutes}");
-    }
+fn a_receipt_is_kept_for_a_day_of_the_steady_time_however_often_it_is_swept() {
+    let at = |minutes: u64| SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(60 * minutes);
+    let mut deduplicator = Deduplicator::default();
+    let progress = Progress::Running(Vec::new());
+    deduplicator.receipts.insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
+    deduplicator.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(59));
+    let dropped_at = (60..).find(|minute| {
+        deduplicator.drop_old_receipts(at(*minute));
+        deduplicator.receipts.is_empty()
+    });
+    assert_eq!(dropped_at, Some(59 + 24 * 60 + 1));
 }
 
 #[test]

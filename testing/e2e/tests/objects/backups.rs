@@ -31,6 +31,7 @@ pub(crate) fn write_part(by: &Client, place: &Options, time: u64, text: &'static
         format: 1,
         time: WallTime(time),
         cluster_time: WallTime(time),
+        clock_steps: Default::default(),
         game_version: 1,
         address_key: AddressKey(0x777777),
         generation: Generation(1),

@@ -982,6 +982,80 @@ fn a_time_that_a_tie_of_clocks_has_given_takes_no_step_when_a_node_comes_or_goes
     });
 }
 
+/// Nobody can be declared dead without the directory, so the fifth stays a silent member.
+#[test]
+fn nor_does_it_when_a_member_is_heard_that_was_silent_as_the_time_was_chosen() {
+    for seed in seeds() {
+        let world = &mut World::new(Plan { nodes: 4, ..plan(seed) }, Trace::Story);
+        let story = |world: &mut World| {
+            world.found()?;
+            (0..4).try_for_each(|host| world.crash(host, SECOND))?;
+            let fifth = world.add_machine();
+            (2..5).for_each(|host| world.machines[host].wall_offset = 3600 * SECOND as i64);
+            world.run_for(7 * SECOND)?;
+            let player = world.add_plain_player_at(0);
+            let seat = world.try_to_sit(player, SAVED)?;
+            for host in 0..4 {
+                world.cut(host, fifth, 10 * SECOND);
+                world.cut(fifth, host, 10 * SECOND);
+            }
+            world.start(fifth);
+            world.run_for(SECOND / 4)?;
+            (0..5).for_each(|host| world.cut_directory(host, world.now() + 12 * SECOND));
+            world.ask(seat, Deed::Timer { ms: 60_000, repeats: false })?;
+            world.run_for(58 * SECOND)?;
+            ensure!(!world.has_run(is_timer), Timers, "it fired early");
+            world.until("the timer", |world| world.has_run(is_timer))
+        };
+        story(world).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
+    }
+}
+
+#[test]
+fn no_timer_follows_a_jump_of_the_clock_of_a_cluster_of_one_node() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.replicas) = (1, 1),
+        |world| {
+            let seat = world.sit(SAVED)?;
+            world.ask(seat, Deed::Timer { ms: 20_000, repeats: false })?;
+            set_all_clocks_ahead(world);
+            world.run_for(19 * SECOND)?;
+            ensure!(!world.has_run(is_timer), Timers, "it fired early");
+            world.until("the timer", |world| world.has_run(is_timer))
+        },
+    );
+}
+
+/// The receipts of calls age by the time without those steps.
+#[test]
+fn the_sum_of_the_clocks_steps_outlasts_a_stop_of_all_nodes_and_a_restore() {
+    let expect_steps = |world: &mut World| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+        world.begin_backup(0);
+        world.until("the backup's end", |world| !world.is_backing_up())?;
+        let manifest = world.backups.finished.take().expect("the backup has succeeded").manifest;
+        let steps = manifest.clock_steps;
+        ensure!(steps.as_secs().abs_diff(90_000) <= 1, Timers, "its steps are {steps:?}");
+        Ok(manifest)
+    };
+    tell_with(
+        |_| {},
+        |world| {
+            run_a_turn(world)?;
+            for seconds in [3600, 90_000] {
+                set_all_clocks(world, seconds);
+                set_the_clusters_clock(world)?;
+            }
+            (0..5).try_for_each(|host| world.crash(host, SECOND))?;
+            world.run_for(5 * SECOND)?;
+            let manifest = expect_steps(world)?;
+            let restored = &mut world.restored_from(&manifest);
+            [0; 3].map(|_| restored.add_machine()).into_iter().for_each(|it| restored.start(it));
+            expect_steps(restored).map(drop)
+        },
+    );
+}
+
 #[test]
 fn one_clock_of_three_that_is_behind_at_a_start_makes_no_timer_early() {
     for is_founded in [false, true] {
@@ -1125,13 +1199,6 @@ fn a_drained_node_goes_on_comparing_clocks() {
         world.order(4, Command::Uncordon);
         Ok(())
     });
-}
-
-/// That reads like a longer stop.
-#[test]
-#[should_panic(expected = "it fired early")]
-fn known_issue_a_timer_follows_clocks_that_jump_ahead_while_all_nodes_are_down() {
-    tell(|world| expect_timer_on_time(world, jump_while_all_nodes_are_down));
 }
 
 /// It ran slow meanwhile, and to make up for that would fire timers early.

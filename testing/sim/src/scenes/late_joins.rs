@@ -128,6 +128,22 @@ fn a_join_is_not_admitted_again_after_a_sleep_that_its_devices_date_has_hidden()
     });
 }
 
+/// Whenever the repeat comes, either its actor still knows the session, or the door refuses it.
+#[test]
+fn nor_is_it_after_a_sleep_of_any_length_around_the_timeout() {
+    for eighths in 7..=14 {
+        tell_with(short_timeout, |world| {
+            let player = world.add_player(false);
+            join_unanswered(world, player)?;
+            let before = joins(world);
+            world.sleep_unnoticed(player, eighths * TIMEOUT / 8)?;
+            world.run_for(5 * SECOND)?;
+            ensure!(joins(world) == before, OnceInOrder, "the join was admitted again");
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_young_join_outlasts_a_reconnect_though_the_clusters_clock_is_set_forward() {
     tell_with(short_timeout, |world| {

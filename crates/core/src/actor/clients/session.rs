@@ -391,7 +391,7 @@ impl Session {
 
     pub(in crate::actor) fn attached(&self, feed: &Feed, watches_presence: bool) -> News {
         let (taken, forgotten) = (self.taken(), self.unread.forgotten());
-        let made = self.unread.last_seq(feed);
+        let made = self.is_open().then(|| self.unread.last_seq(feed));
         News::Attached { epoch: self.holder.epoch, taken, made, forgotten, watches_presence }
     }
 

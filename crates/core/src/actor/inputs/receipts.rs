@@ -22,7 +22,8 @@ use crate::time::WallTime;
 pub(crate) struct Receipts {
     /// The operators' orders that it has obeyed, and [those that are void](Order::as_void).
     pub(in crate::actor) orders: Vec<Order>,
-    /// When each of the [asks that run once](once) has run.
+    /// The steady time by which each of the [asks that run once](once) had run. A log has only the turn's own time,
+    /// which is later by the clock's steps, so the next sweep corrects that.
     asks: BTreeMap<u64, WallTime>,
 }
 
@@ -41,13 +42,14 @@ impl Receipts {
     }
 
     /// An ask is forgotten as a closed stream is, unless a salvage has come in that time.
-    pub(in crate::actor) fn sweep(&mut self, setup: &Setup, now: WallTime) {
+    pub(in crate::actor) fn sweep(&mut self, setup: &Setup, now: WallTime, steady: WallTime) {
         self.orders.retain(|it| !it.is_to_be_forgotten(now));
-        self.asks.retain(|_, &mut ran| {
+        self.asks.retain(|_, ran| {
+            *ran = steady.min(*ran);
             let may_come_again = setup.keeps_closed_streams
-                || now < ran + setup.session_timeout
-                || ran < setup.last_salvage + SALVAGE_NOTED_EVERY * 2;
-            may_come_again && now < ran + RECEIPTS_KEPT
+                || steady < *ran + setup.session_timeout
+                || *ran < setup.last_salvage + SALVAGE_NOTED_EVERY * 2;
+            may_come_again && steady < *ran + RECEIPTS_KEPT
         });
         if self.is_empty() {
             *self = Self::default();
@@ -62,7 +64,7 @@ fn id_of(from: &Address, content: &Content) -> Option<u64> {
 
 impl RuntimeState {
     /// Whether the input is an ask that has run before.
-    pub(in crate::actor) fn is_repeat(&self, input: &Input, now: WallTime) -> bool {
+    pub(in crate::actor) fn is_repeat(&self, input: &Input, steady: WallTime) -> bool {
         let id = match input {
             _ if self.receipts.asks.is_empty() => None,
             Input::Letter(Letter { from, content, .. }) => id_of(from, content),
@@ -72,7 +74,8 @@ impl RuntimeState {
             },
             _ => None,
         };
-        id.and_then(|id| self.receipts.asks.get(&id)).is_some_and(|&ran| now < ran + RECEIPTS_KEPT)
+        id.and_then(|id| self.receipts.asks.get(&id))
+            .is_some_and(|&ran| steady < ran + RECEIPTS_KEPT)
     }
 
     /// The receipts follow the other fields, unless there are none, as in all formats before 12.

@@ -26,10 +26,10 @@ impl RuntimeState {
         &self,
         setup: &Setup,
         input: &Input,
-        now: WallTime,
+        (now, steady): (WallTime, WallTime),
     ) -> Option<Failure> {
         let is_orphan = match input {
-            _ if self.is_repeat(input, now) => return Some(crate::api::once::ran_before()),
+            _ if self.is_repeat(input, steady) => return Some(crate::api::once::ran_before()),
             Input::Letter(it) if it.may_not_create && !self.started => {
                 let reason =
                     "this subject has created too many actors on one node in the last hour";

@@ -170,7 +170,7 @@ impl Actor {
             return None;
         }
         let obstacle = runtime
-            .obstacle(setup, &input, time)
+            .obstacle(setup, &input, (time, run.terms.steady_time))
             .or_else(|| run.refusal_of(&input, &runtime.sessions));
         let call = match (obstacle, runtime.call_for(&input)) {
             (Some(why), _) => Err(why),

@@ -520,7 +520,7 @@ impl Actor {
         self.shed_slow_clients(run, chores.shed);
         let patience = setup.sweeps_to_expire;
         let idle_for = if chores.rest && !self.runtime.sessions.any_open() { 0 } else { patience };
-        self.runtime.receipts.sweep(setup, run.time);
+        self.runtime.receipts.sweep(setup, run.time, run.terms.steady_time);
         self.runtime.refusals.sweep(setup, &joining);
         self.runtime.letters.age_doubts(setup.sweeps_to_attach);
         if !setup.keeps_closed_streams {

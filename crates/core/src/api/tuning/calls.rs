@@ -12,8 +12,8 @@ pub const RECEIPTS_KEPT: Duration = secs(24 * 3600);
 pub const SALVAGE_NOTED_EVERY: Duration = secs(30);
 /// A deduplicator drops its old receipts this often. It is also the span in which it counts a player's actors.
 pub const DEDUPLICATOR_SWEEP: Duration = secs(3600);
-/// A sweep that is more than this off its period may follow a step of the clock.
-pub const DEDUPLICATOR_SWEEP_LEEWAY: Duration = secs(60);
+/// It keeps a receipt this much longer, since nodes' readings of the time differ.
+pub const RECEIPTS_LEEWAY: Duration = secs(60);
 /// A backend's calls are spread over so many deduplicators. Changing it would lose their receipts.
 pub(crate) const DEDUPLICATORS_OF_A_BACKEND: u64 = 64;
 /// A player's deduplicator takes no new key while its receipts weigh this much.
