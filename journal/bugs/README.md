@@ -64,6 +64,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A coordinator with an old view called a recovered log lost](a-stale-coordinator-called-a-log-lost.md)
 - [A copy of a data folder took the bookmark of its running original, and was later trusted](a-copy-took-its-originals-bookmark.md)
 - [A copy of a join waited in the mailbox until its actor had forgotten the first](a-join-waited-in-the-mailbox-until-it-was-forgotten.md)
+- [A crash was taken for a drain, so absences came late](a-crash-was-taken-for-a-drain.md)
 - [A dead node's actors waited for a coordinator whose view was stale](a-coordinator-missed-the-death.md)
 - [A dead node's listeners were closed as too slow](a-dead-nodes-listeners-were-closed.md)
 - [A dead node's shard never opened if its target lost the directory just as it claimed](a-recovered-shard-was-claimed-unheard.md)

@@ -36,6 +36,9 @@ pub(crate) struct ClockRecord {
     pub(crate) steps: Duration,
 }
 
+/// `tombstone/HASH` holds the id of a node that was removed, and whether it had crashed.
+pub(crate) const TOMBSTONE: &str = "tombstone/";
+
 /// The key that names the last node that was removed among those whose names hash alike, and its
 /// present value.
 ///
@@ -43,11 +46,7 @@ pub(crate) struct ClockRecord {
 /// key, a delayed duplicate of its join would succeed and revive it, and so would its other delayed
 /// writes.
 pub(crate) fn tombstone(view: &View, name: &str) -> Entry {
-    let key = format!("tombstone/{:02x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u8);
-    match view.value::<NodeId>(&key) {
-        Some(last) => entry(key, &last),
-        None => (key, None),
-    }
+    view.entry(&format!("{TOMBSTONE}{:02x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u8))
 }
 
 /// The key of the shards that were handed back to this source, each with its new generation, because

@@ -116,6 +116,12 @@ impl View {
             if key == records::FOUNDED {
                 self.address_key = parse(value.as_deref()).unwrap_or(self.address_key);
             }
+            // One update may have both a node's death and the removal of the records that say how it ended.
+            if key.starts_with(records::TOMBSTONE)
+                && let Some((node, true)) = parse::<(NodeId, bool)>(value.as_deref())
+            {
+                self.crashed.insert(node);
+            }
             if key == FRONT {
                 let record = parse::<FrontRecord>(value.as_deref());
                 let unreached = record.map(|it| it.unreached).unwrap_or_default();
