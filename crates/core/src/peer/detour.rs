@@ -108,12 +108,29 @@ impl DetourMessage {
 
     pub(super) fn is_mail(&self) -> bool {
         let (Self::To(_, freight) | Self::From(_, freight)) = self else { return false };
-        matches!(
-            **freight,
-            Freight::ToActor(_)
-                | Freight::ToGateway(_)
-                | Freight::Committed(..)
-                | Freight::Announcement(Announcement::Heard(_))
-        )
+        super::is_mail!(Freight, **freight)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peer::{PeerMessage, Round};
+
+    /// An echo that overtook the mail would say that late mail is on time.
+    #[test]
+    fn an_echo_waits_with_the_mail_on_a_detour_too() {
+        use Announcement::{Coming, Echo, Echoed, Heard};
+        let round = Round(1);
+        for (sent, is_mail) in [
+            (Echo(round), true),
+            (Echoed(round), true),
+            (Heard(round), true),
+            (Coming(round), false),
+        ] {
+            let direct = Traffic::Announcement(sent);
+            let both = [direct.clone(), direct.for_detour(NodeId(2))];
+            assert_eq!(both.map(|it| PeerMessage(it, Default::default()).is_mail()), [is_mail; 2]);
+        }
     }
 }
