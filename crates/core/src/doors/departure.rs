@@ -253,12 +253,12 @@ impl Departure {
             Stage::Sent { .. } if cx.is_past(self.since + cx.config.session_timeout / 8) => {
                 self.start_over(cx, gateway);
             }
-            Stage::Confirming(_) => self.confirm(cx),
+            Stage::Confirming(_) => self.confirm(cx, gateway),
             _ => {}
         }
     }
 
-    fn confirm(&mut self, cx: &mut Context) {
+    fn confirm(&mut self, cx: &mut Context, gateway: &mut Gateway) {
         let Stage::Confirming(confirmation) = &mut self.stage else { return };
         if confirmation.start_probe(cx.now.instant) {
             if cx.config.front.is_none() {
@@ -267,6 +267,7 @@ impl Departure {
         } else if confirmation.is_complete() {
             let door = self.ownership.door;
             cx.notice(Notice::Info(format!("door {door} has left, with {}", self.batches)));
+            gateway.recall(cx).note_move(cx, self.target, mem::take(&mut self.disconnect_notices));
             self.enter(cx, Stage::Finished);
             self.act(cx, DoorAction::Close);
         }

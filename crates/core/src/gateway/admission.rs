@@ -125,7 +125,7 @@ impl Gateway {
             && connection.pay_at_once(cx, &mut self.shared.credit, PRICE_OF_OPENING)
         {
             let session = (connection.session.with_channel(channel), binding);
-            self.disconnect_notices.add_not_covered(
+            self.shared.disconnect_notices.add_not_covered(
                 cx,
                 cx.view.id_of(actor),
                 session,
@@ -164,8 +164,7 @@ impl Gateway {
             };
             let connection = self.connections.get_mut(&id).expect("it was just found");
             if let Err(why) = verdict {
-                send(cx, id, DoorFrame::Closed { channel, ack: 0, why: in_doubt(&why) });
-                connection.remove(cx, id, &mut self.shared, channel);
+                connection.close(cx, id, &mut self.shared, channel, (0, in_doubt(&why)));
             } else {
                 let state = connection.channels.get_mut(&channel).expect("it was just found");
                 state.flight = Flight::Unpaid;

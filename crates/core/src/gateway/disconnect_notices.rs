@@ -1,22 +1,26 @@
-//! Telling actors that a client's connection has ended, until they have heard it.
+//! Telling actors that a client's connection or channel has ended, until they have heard it.
 //!
-//! An actor would notice by itself only after many sweeps. So the news is sent again like any other
-//! mail, though its connection is gone.
+//! This is the only way in which such an end reaches an actor. The news is sent again like any other
+//! mail, though its channel is gone.
 
 use std::collections::BTreeMap;
 
 use decant_wire::{Binding, Code};
 
 use super::Connection;
-use super::channel::{Presence, Stage};
+use super::channel::{ChannelState, Presence, Stage};
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::context::Context;
-use crate::ids::{ActorId, Range, SessionId};
+use crate::ids::{ActorId, NodeId, Range, SessionId};
 use crate::mail::{Attempt, Epoch, Mail, News, Receipt, SessionMail};
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
-pub(crate) struct DisconnectNotices(BTreeMap<SessionId, DisconnectNotice>);
+pub(crate) struct DisconnectNotices {
+    unheard: BTreeMap<SessionId, DisconnectNotice>,
+    /// Those of the connections that have moved to a node, in case it dies before this time.
+    moved: Vec<(NodeId, Instant, DisconnectNotices)>,
+}
 
 #[derive(Debug)]
 struct DisconnectNotice {
@@ -24,23 +28,33 @@ struct DisconnectNotice {
     /// Mail needs this, and a join that was cut off has yet to learn it.
     binding: Option<Binding>,
     last_copy: Option<(Attempt, u32)>,
-    news: SessionMail,
+    epoch: Epoch,
+    end: End,
     /// For how many ticks it has had no answer, once it is sent.
     silent_ticks: Option<u32>,
     send_at: Instant,
-    /// By then the actor has noticed the silence.
+    /// By then the actor asks for the session by itself.
     forget_at: Instant,
+}
+
+/// What has become of a session's client. See the [`SessionMail`] of the same name.
+#[derive(Debug, Clone, Copy)]
+enum End {
+    Away,
+    MayBeAway,
+    Dismiss { is_denied: bool },
+    Halted,
 }
 
 impl DisconnectNotices {
     /// Takes leave of an ended connection's actors, for good if its client is plain.
     pub(super) fn add(&mut self, cx: &mut Context, connection: &Connection) {
-        self.take_leave(cx, connection, false);
+        Self::of(cx, connection, false).into_iter().for_each(|it| self.insert(cx, it));
     }
 
     /// The same for good, because its grant no longer holds.
     pub(super) fn add_denied(&mut self, cx: &mut Context, connection: &Connection) {
-        self.take_leave(cx, connection, true);
+        Self::of(cx, connection, true).into_iter().for_each(|it| self.insert(cx, it));
     }
 
     /// The same for one session, which a connection with this epoch may not resume.
@@ -51,38 +65,62 @@ impl DisconnectNotices {
         (session, binding): (SessionId, Binding),
         epoch: Epoch,
     ) {
-        let mut disconnect_notice = DisconnectNotice {
-            actor,
-            binding: Some(binding),
-            last_copy: None,
-            news: SessionMail::Dismiss { epoch, is_denied: true },
-            silent_ticks: None,
-            send_at: cx.now.instant,
-            forget_at: cx.after(cx.config.session_timeout),
+        let end = End::Dismiss { is_denied: true };
+        let notice = DisconnectNotice::new(cx, actor, Some(binding), (epoch, end));
+        self.insert(cx, (session, notice));
+    }
+
+    /// Takes leave of the actor of a channel that was closed with this code, while its connection goes on.
+    pub(super) fn add_closed(
+        &mut self,
+        cx: &mut Context,
+        connection: &mut Connection,
+        state: &ChannelState,
+        code: Code,
+    ) {
+        let end = match state.binding() {
+            _ if !state.may_exist || !state.flight.is_opened() => return,
+            // A halted actor can't note that it has refused the channel.
+            Some(_) if code == Code::Halted => End::Halted,
+            _ if state.is_closed => return,
+            // A library that misses the close repeats its join on its next connection.
+            None if !connection.plain => End::Away,
+            _ => End::Dismiss { is_denied: false },
         };
-        disconnect_notice.send(cx, session);
-        self.0.insert(session, disconnect_notice);
+        // The news has an epoch to itself, between this channel's attaches and those of a later one.
+        let epoch = Epoch { hops: connection.epoch.hops + 1, ..connection.epoch };
+        connection.epoch.hops += 2;
+        self.insert(cx, DisconnectNotice::of(cx, state, (epoch, end)));
     }
 
     /// Prepares those of an exported connection, in case the node dies that it has gone to.
     pub(crate) fn keep_for(&mut self, cx: &Context, exported: &[u8]) {
         if let Some(connection) = super::unpack(cx, exported) {
-            self.0.extend(Self::of(cx, &connection, false));
+            self.unheard.extend(Self::of(cx, &connection, false));
         }
     }
 
     /// Sends those that were kept.
     pub(super) fn add_kept(&mut self, cx: &mut Context, kept: Self) {
-        for (session, mut disconnect_notice) in kept.0 {
-            disconnect_notice.forget_at = cx.after(cx.config.session_timeout);
-            self.0.entry(session).or_insert(disconnect_notice).send(cx, session);
+        for (session, mut notice) in kept.unheard {
+            notice.forget_at = cx.after(cx.config.session_timeout);
+            self.insert(cx, (session, notice));
         }
     }
 
-    fn take_leave(&mut self, cx: &mut Context, connection: &Connection, is_denied: bool) {
-        for (session, mut disconnect_notice) in Self::of(cx, connection, is_denied) {
-            disconnect_notice.send(cx, session);
-            self.0.insert(session, disconnect_notice);
+    /// Keeps them beyond the end of their move, since the `target` may yet die before its attaches get through.
+    /// By then it may have passed the sockets on, so they only raise a doubt, which any attach of the target overrules.
+    pub(super) fn keep_after_move(&mut self, cx: &Context, target: NodeId, mut kept: Self) {
+        for notice in kept.unheard.values_mut() {
+            (notice.epoch.hops, notice.end) = (notice.epoch.hops - 1, End::MayBeAway);
+        }
+        self.moved.push((target, cx.after(cx.config.session_timeout), kept));
+    }
+
+    fn insert(&mut self, cx: &mut Context, (session, mut notice): (SessionId, DisconnectNotice)) {
+        if self.unheard.get(&session).is_none_or(|other| other.epoch <= notice.epoch) {
+            notice.send(cx, session);
+            self.unheard.insert(session, notice);
         }
     }
 
@@ -93,114 +131,93 @@ impl DisconnectNotices {
         connection: &Connection,
         is_denied: bool,
     ) -> Vec<(SessionId, DisconnectNotice)> {
-        let mut disconnect_notices = Vec::new();
         let may_resume = !connection.plain && !is_denied;
-        let is_in_doubt = may_resume && connection.may_have_handed_over(cx);
         // A new epoch, so that a late attach of this connection can't bring its client back.
         let epoch = Epoch { hops: connection.epoch.hops + 1, ..connection.epoch };
-        let news = match may_resume {
-            true if is_in_doubt => SessionMail::MayBeAway(epoch),
-            true => SessionMail::Away(epoch),
-            false => SessionMail::Dismiss { epoch, is_denied },
-        };
-        for state in connection.channels.values().filter(|it| it.flight.is_opened()) {
+        let opened = connection.channels.values().filter(|it| it.flight.is_opened());
+        let notices = opened.filter_map(|state| {
             // A page that ends can't wait for the acknowledgements that its leave waits for.
-            let has_left =
-                may_resume && state.leaving && !state.is_withdrawn && !state.is_finishing;
-            let news =
-                if has_left { SessionMail::Dismiss { epoch, is_denied } } else { news.clone() };
-            let is_in_doubt = is_in_doubt && !has_left;
-            let binding = match state.stage {
-                Stage::Joining(_) => None,
-                Stage::Claimed(_) => continue,
-                Stage::Bound(_) if is_in_doubt && state.presence == Presence::Ignored => continue,
-                Stage::Bound(binding) => Some(binding),
+            let has_left = state.leaving && !state.is_withdrawn && !state.is_finishing;
+            let end = match state.stage {
+                Stage::Claimed(_) => return None,
+                _ if !may_resume || has_left => End::Dismiss { is_denied },
+                _ if !connection.may_have_handed_over(cx) => End::Away,
+                Stage::Bound(_) if state.presence == Presence::Ignored => return None,
+                _ => End::MayBeAway,
             };
-            let disconnect_notice = DisconnectNotice {
-                actor: state.actor,
-                binding,
-                last_copy: state.last_copy(),
-                news,
-                silent_ticks: None,
-                send_at: if is_in_doubt { cx.after(LONGEST_RESEND) } else { cx.now.instant },
-                forget_at: cx.after(cx.config.session_timeout),
-            };
-            disconnect_notices.push((state.session, disconnect_notice));
-        }
-        disconnect_notices
-    }
-
-    /// Takes leave of the actor of a channel that this news is about to close as halted. A halted actor
-    /// can't note that itself.
-    pub(super) fn add_if_halted(
-        &mut self,
-        cx: &Context,
-        connection: &Connection,
-        receipt: Receipt,
-        news: &News,
-    ) {
-        if is_halt(news)
-            && let Some(state) = connection.channels.get(&receipt.session.channel())
-            && state.may_exist
-            && state.binding() == Some(receipt.binding)
-        {
-            let disconnect_notice = DisconnectNotice {
-                actor: state.actor,
-                binding: state.binding(),
-                last_copy: None,
-                news: SessionMail::Halted(connection.epoch),
-                silent_ticks: Some(0),
-                send_at: cx.now.instant,
-                forget_at: cx.after(cx.config.session_timeout),
-            };
-            self.0.insert(state.session, disconnect_notice);
-        }
+            Some(DisconnectNotice::of(cx, state, (epoch, end)))
+        });
+        notices.collect()
     }
 
     /// The session has a channel here again.
     pub(super) fn withdraw(&mut self, session: SessionId) {
-        self.0.remove(&session);
+        self.unheard.remove(&session);
     }
 
     pub(super) fn hear(&mut self, cx: &mut Context, receipt: Receipt, news: &News) {
-        let Some(disconnect_notice) = self.0.get_mut(&receipt.session) else { return };
-        let is_heard =
-            matches!(news, News::DisconnectNotice) && disconnect_notice.silent_ticks.is_some();
-        let has_session = is_halt(news) && disconnect_notice.binding.is_some();
-        let is_closed = matches!(news, News::Closed(_)) && !has_session;
-        if is_heard || is_closed || news.refuses(disconnect_notice.last_copy) {
+        let Some(notice) = self.unheard.get_mut(&receipt.session) else { return };
+        let is_over = match news {
+            News::DisconnectNotice(epoch) => {
+                notice.silent_ticks.is_some() && *epoch >= notice.epoch
+            }
+            News::Closed(why) => why.code != Code::Halted || notice.binding.is_none(),
+            _ => news.refuses(notice.last_copy),
+        };
+        if is_over {
             self.withdraw(receipt.session);
-        } else if disconnect_notice.binding.is_none() && !matches!(news, News::Refused { .. }) {
-            disconnect_notice.binding = Some(receipt.binding);
-            disconnect_notice.send(cx, receipt.session);
+        } else if notice.binding.is_none() && !matches!(news, News::Refused { .. }) {
+            notice.binding = Some(receipt.binding);
+            notice.send(cx, receipt.session);
         }
     }
 
     pub(super) fn reroute(&mut self, cx: &mut Context, range: Range) {
-        let moved = self.0.iter_mut().filter(|(_, it)| range.contains(it.actor));
-        moved.for_each(|(session, disconnect_notice)| disconnect_notice.send(cx, *session));
+        let moved = self.unheard.iter_mut().filter(|(_, it)| range.contains(it.actor));
+        moved.for_each(|(session, notice)| notice.send(cx, *session));
     }
 
     pub(super) fn tick(&mut self, cx: &mut Context) {
-        self.0.retain(|session, disconnect_notice| {
-            let ticks = disconnect_notice.silent_ticks.as_mut();
-            if ticks.is_none_or(|ticks| cx.should_resend(disconnect_notice.actor, ticks)) {
-                disconnect_notice.send(cx, *session);
+        self.unheard.retain(|session, notice| {
+            let ticks = notice.silent_ticks.as_mut();
+            if ticks.is_none_or(|ticks| cx.should_resend(notice.actor, ticks)) {
+                notice.send(cx, *session);
             }
-            !cx.is_past(disconnect_notice.forget_at)
+            !cx.is_past(notice.forget_at)
         });
+        self.moved.retain(|(_, until, _)| !cx.is_past(*until));
+        let lost = self.moved.extract_if(.., |(target, ..)| cx.view.is_dead(*target));
+        Vec::from_iter(lost).into_iter().for_each(|(.., kept)| self.add_kept(cx, kept));
     }
 }
 
 impl DisconnectNotice {
-    fn send(&mut self, cx: &mut Context, session: SessionId) {
-        if let Some(binding) = self.binding.filter(|_| cx.is_past(self.send_at)) {
-            cx.post(self.actor, Mail::Session(session, binding, self.news.clone()));
-            self.silent_ticks.get_or_insert(0);
-        }
+    fn new(
+        cx: &Context,
+        actor: ActorId,
+        binding: Option<Binding>,
+        (epoch, end): (Epoch, End),
+    ) -> Self {
+        let send_at =
+            if let End::MayBeAway = end { cx.after(LONGEST_RESEND) } else { cx.now.instant };
+        let forget_at = cx.after(cx.config.session_timeout);
+        Self { actor, binding, last_copy: None, epoch, end, silent_ticks: None, send_at, forget_at }
     }
-}
 
-fn is_halt(news: &News) -> bool {
-    matches!(news, News::Closed(why) if why.code == Code::Halted)
+    fn of(cx: &Context, state: &ChannelState, news: (Epoch, End)) -> (SessionId, Self) {
+        let notice = Self::new(cx, state.actor, state.binding(), news);
+        (state.session, Self { last_copy: state.last_copy(), ..notice })
+    }
+
+    fn send(&mut self, cx: &mut Context, session: SessionId) {
+        let Some(binding) = self.binding.filter(|_| cx.is_past(self.send_at)) else { return };
+        let news = match self.end {
+            End::Away => SessionMail::Away(self.epoch),
+            End::MayBeAway => SessionMail::MayBeAway(self.epoch),
+            End::Dismiss { is_denied } => SessionMail::Dismiss { epoch: self.epoch, is_denied },
+            End::Halted => SessionMail::Halted(self.epoch),
+        };
+        cx.post(self.actor, Mail::Session(session, binding, news));
+        self.silent_ticks.get_or_insert(0);
+    }
 }

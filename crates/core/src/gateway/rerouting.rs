@@ -85,7 +85,7 @@ impl Gateway {
         let times = (1..).map(|place| cx.after(gap * place));
         self.rerouting.later.extend(times.zip(idle).map(|(at, (id, channel))| (at, id, channel)));
         self.reroute_some(cx);
-        self.disconnect_notices.reroute(cx, range);
+        self.shared.disconnect_notices.reroute(cx, range);
     }
 
     pub(crate) fn answer_announcement(&mut self, cx: &mut Context, from: NodeId, round: Round) {

@@ -39,7 +39,7 @@ impl Gateway {
             return;
         };
         let Some(connection) = self.remove(id) else { return };
-        self.disconnect_notices.add_denied(cx, &connection);
+        self.shared.disconnect_notices.add_denied(cx, &connection);
         refuse(cx, id, why);
     }
 

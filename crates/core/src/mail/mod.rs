@@ -131,7 +131,7 @@ pub(crate) enum SessionMail {
     /// The same, unless it has handed over to a node that has yet to be heard.
     MayBeAway(Epoch),
     Leave,
-    /// The holder with this epoch has ended the client's connection for good. A later holder may have another.
+    /// The holder with this epoch has ended the client's channel for good. A later holder may have another.
     Dismiss {
         epoch: Epoch,
         /// Whether a ban, a revoked key or a narrower token has ended it, and not its client.
@@ -363,8 +363,8 @@ pub(crate) enum News {
     },
     /// The window is full, so the deliveries from the receipt's on wait for an attach.
     Blocked,
-    /// The actor needs to hear no more of a connection's end: it knows of that, or of a newer connection.
-    DisconnectNotice,
+    /// The actor needs to hear no more of an end with this epoch or an older one: it knows of that, or of a newer holder.
+    DisconnectNotice(Epoch),
     /// Its receipts only name the sessions.
     View(ViewNews),
     /// The actor has ignored an attach, whose expired token would give the session these claims.

@@ -421,8 +421,6 @@ impl World {
         self.on_ack(number, channel, ack)?;
         self.players.all[number].channels.remove(&channel);
         let log = &mut self.players.logs[index];
-        // A gateway closes such a channel by itself, and tells the actor only once.
-        log.present_at = if tells_of_a_rewind(why) { 0 } else { log.present_at };
         (log.closed, log.was_too_slow) =
             (Some(why.code), why.code == Code::TooSlow || has_lost_failures);
         Ok(())

@@ -277,3 +277,32 @@ fn a_client_is_reported_whose_doors_target_dies_before_it_has_attached() {
         Ok(())
     });
 }
+
+/// The source lives on, and the actor still takes it for the client's node.
+#[test]
+fn so_is_one_whose_doors_target_dies_unheard_after_the_move() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.doors.doors = vec![DoorId(SocketAddrV4::new([10, 0, 0, 1].into(), 443))];
+    };
+    tell_with(adjust, |world| {
+        let player = world.add_player(true);
+        let seat = world.try_to_sit(player, SAVED)?;
+        world.ask(seat, Deed::Nothing)?;
+        let source = world.last_dialled().expect("it has dialled");
+        let owner = (source + 1) % 5;
+        world.place(SAVED, owner)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.order_drain(source, Command::Drain);
+        world.until("the restore", |world| world.last_dialled() != Some(source))?;
+        let target = world.last_dialled().expect("it has a socket");
+        if target != owner {
+            world.put_off_mail(target, 10 * SECOND);
+            world.run_for(8 * SECOND)?;
+            ensure!(world.status(source)?.moves.is_empty(), Progress, "the move has yet to end");
+            world.stop(target, Death::Killed)?;
+            world.run_for(10 * SECOND)?;
+            ensure!(world.has_reported_an_absence(), Progress, "the actor has yet to hear of it");
+        }
+        Ok(())
+    });
+}

@@ -431,6 +431,28 @@ fn a_plain_client_gets_what_the_save_has_for_it_and_is_then_closed() {
     });
 }
 
+/// The first word of that close is lost with the actor's next node.
+#[test]
+fn its_actor_hears_of_that_close_though_it_crashes_again() {
+    tell(|world| {
+        world.place(MATCH, HOME)?;
+        let seat = world.sit_at(0, MATCH)?;
+        world.keep_asking(seat, SECOND / 10)?;
+        world.power_off(HOME)?;
+        world.start(HOME);
+        world.until("the close", |world| world.closing_code(seat) == Some(Code::Expired))?;
+        let owner = world.owner(MATCH)?;
+        if owner != 0 {
+            world.power_off(owner)?;
+            world.start(owner);
+        }
+        world.run_for(8 * SECOND)?;
+        let leaves = world.turns_of(MATCH, |it| matches!(it, Input::Leave(_)));
+        ensure!(leaves > 0, Progress, "the match still counts its client as present");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_turn_that_panics_or_hangs_takes_back_no_other() {
     tell(|world| {

@@ -340,7 +340,7 @@ impl RuntimeState {
             }
             Input::Away(session) => sessions.with(session, |it, feed| {
                 it.set_away(true);
-                it.tell(feed, News::DisconnectNotice, out);
+                it.tell(feed, News::DisconnectNotice(it.holder.epoch), out);
             }),
             Input::Back(session) => sessions.with(session, |it, feed| {
                 it.set_away(false);

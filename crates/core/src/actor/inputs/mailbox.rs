@@ -441,7 +441,7 @@ impl Actor {
                         report.outputs.push(Outgoing::news(
                             via,
                             session.receipt(feed),
-                            News::DisconnectNotice,
+                            News::DisconnectNotice(epoch),
                         ));
                     }
                 })
@@ -458,8 +458,8 @@ impl Actor {
                         _ => Failure::new(Code::Left, "the client left"),
                     };
                     queue.push_back(Input::Leave { session: id, why });
-                } else {
-                    report.outputs.push(Outgoing::news(via, session.receipt(feed), News::DisconnectNotice));
+                } else if let SessionMail::Dismiss { epoch, .. } = mail {
+                    report.outputs.push(Outgoing::news(via, session.receipt(feed), News::DisconnectNotice(epoch)));
                 }
             }),
             SessionMail::Halted(epoch) => sessions.with(id, |session, feed| {
@@ -471,7 +471,7 @@ impl Actor {
                     );
                     queue.push_back(Input::Leave { session: id, why });
                 } else {
-                    report.outputs.push(Outgoing::news(via, session.receipt(feed), News::DisconnectNotice));
+                    report.outputs.push(Outgoing::news(via, session.receipt(feed), News::DisconnectNotice(epoch)));
                 }
             }),
             SessionMail::Withdraw => {

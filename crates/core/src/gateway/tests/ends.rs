@@ -61,3 +61,83 @@ fn a_client_that_confirms_nothing_and_sends_no_byte_is_asked_to_hand_over() {
         assert!(it.gateway.has(Cramped::ID));
     }
 }
+
+/// What the actor is told in the next ten seconds, in which it answers nothing.
+fn ends_that_are_sent(it: &mut Cramped) -> Vec<SessionMail> {
+    let mut ends = Vec::new();
+    for _ in 0..100 {
+        let instant = it.cx.after(TICK);
+        it.cx.begin_pass(Now { instant, ..it.cx.now });
+        it.gateway.tick(&mut it.cx);
+        while let Some(action) = it.cx.poll_action() {
+            if let Action::Send { message, .. } = action
+                && let Traffic::ToActor(envelope) = message.0
+                && let Mail::Session(.., mail) = envelope.mail
+                && matches!(mail, SessionMail::Away(_) | SessionMail::Dismiss { .. })
+            {
+                ends.push(mail);
+            }
+        }
+    }
+    ends
+}
+
+fn hear(it: &mut Cramped, ack: u64, news: News) {
+    let session = it.good.session("phone").with_channel(Channel(1));
+    let receipt = Receipt { session, binding: Binding(1), seq: 0, ack, last_failure: 0 };
+    it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+}
+
+fn attached(it: &Cramped) -> News {
+    News::Attached { epoch: it.connection().epoch, taken: 0, forgotten: 0, watches_presence: true }
+}
+
+/// The join has made this connection the holder of an earlier channel's session.
+#[test]
+fn an_actor_hears_that_a_join_on_a_used_channel_has_left_its_session_without_a_client() {
+    let mut it = Cramped::with(Config::default(), false, false);
+    it.join(1, "room/1");
+    let news = attached(&it);
+    hear(&mut it, 3, news);
+    assert!(matches!(ends_that_are_sent(&mut it)[..], [SessionMail::Away(_), _, ..]));
+}
+
+#[test]
+fn so_does_one_that_admits_a_join_after_that_was_closed_in_doubt() {
+    let mut it = Cramped::with(Config::default(), false, false);
+    it.join(1, "room/1");
+    it.gateway.reroute(&mut it.cx, Range::ALL);
+    let (attempt, copy) = it.connection().channels[&Channel(1)].last_copy().unwrap();
+    let (why, admitted) = (Failure::new(Code::Limited, "too many"), attached(&it));
+    hear(&mut it, 0, News::Refused { attempt, copy: Some(copy), why });
+    assert!(it.connection().channels.is_empty());
+    hear(&mut it, 0, admitted);
+    assert!(matches!(ends_that_are_sent(&mut it)[..], [SessionMail::Away(_), _, ..]));
+}
+
+#[test]
+fn so_does_that_of_a_socket_which_arrives_beside_a_newer_connection() {
+    let mut it = Cramped::with(Config::default(), false, false);
+    it.join(2, "room/2");
+    let mut source = Cramped::with(Config::default(), false, false);
+    source.resume(1);
+    source.gateway.connections.get_mut(&Cramped::ID).unwrap().epoch.connection -= 1;
+    let exported = source.gateway.export(&source.cx, Cramped::ID).unwrap();
+    it.gateway.import(&mut it.cx, ConnectionId(2), &exported);
+    assert!(matches!(ends_that_are_sent(&mut it)[..], [SessionMail::Away(_), _, ..]));
+}
+
+/// The actor had been told that its client was silent.
+#[test]
+fn an_answer_to_older_news_does_not_pass_for_one_to_the_end() {
+    let mut it = Cramped::with(Config::default(), false, false);
+    it.resume(1);
+    let older = it.connection().epoch;
+    it.handle(ClientEvent::Closed);
+    hear(&mut it, 0, News::DisconnectNotice(older));
+    let [.., _, SessionMail::Away(epoch)] = ends_that_are_sent(&mut it)[..] else {
+        panic!("the end was sent only once");
+    };
+    hear(&mut it, 0, News::DisconnectNotice(epoch));
+    assert!(ends_that_are_sent(&mut it).is_empty());
+}
