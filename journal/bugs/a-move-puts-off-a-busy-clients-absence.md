@@ -1,5 +1,7 @@
 # A move puts off the absence of a client that was getting much
 
+*What this entry leaves open is settled by [doubt](../doubt.md).*
+
 **Found by** the tester of the clients, a model; players-4. It breaks G15a, and is open.
 
 **How it shows.** A player gets 15 KB a second or more, its line goes dead, and its node is drained just after. `on_away` comes after 6 s, where 4 to 5 s are promised. Five drains in a row made it up to 11.7 s.

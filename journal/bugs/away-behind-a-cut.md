@@ -1,5 +1,7 @@
 # A client was taken for away while its new node was cut from its actor's
 
+*What this entry leaves open is settled by [doubt](../doubt.md).*
+
 **How it showed.** Seeds 402001477, 402024692, 403047990, 500004078 and 500082272, at e0fdf6fe. We traced the first three. In each, a client left its node in a drain, and that node was switched off 0.05 to 0.6 s later.
 
 - In the first two, the attach of the client's new node never reached the actor's. The old node's end showed in the directory within a second, before a detour could be found.

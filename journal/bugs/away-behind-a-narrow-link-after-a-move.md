@@ -1,5 +1,7 @@
 # A client behind a narrow link was taken for away after its actor's move
 
+*What this entry leaves open is settled by [doubt](../doubt.md).*
+
 **Found by** the simulator's sweeps, as what [an earlier fix](away-behind-a-narrow-link.md) left; known-10. It is mended in part.
 
 **How it showed.** A node's mail didn't get through for longer than `session_timeout`. An actor that had moved meanwhile took that node's client for away.

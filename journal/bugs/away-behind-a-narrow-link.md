@@ -1,5 +1,7 @@
 # A client was taken for away while its node's mail waited for credit
 
+*What this entry leaves open is settled by [doubt](../doubt.md).*
+
 **How it showed.** Seed 610001886, at fa785400. A link had a window of a few KB and a round trip of 0.2 s or more, and `session_timeout` was 4 s. The link broke again and again for the age of its mail,
 and one session's attach was always behind other mail. After 2 s its actor took the client for away.
 

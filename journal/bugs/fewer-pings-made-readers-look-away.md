@@ -1,5 +1,7 @@
 # Fewer pings between the output make readers look away again
 
+*What this entry leaves open is settled by [doubt](../doubt.md).*
+
 **Found by** a tester of the fixes of players-3 and 4, a model; tried-turns-1 and 3. That fix caused them. The library's half was mended later. **The plain client's is open.**
 
 **How they show.** Behind HAProxy, a plain client that reads 1 MB at 30 KB a second gets three or four false absences. So does a library that only watches a busy view at 10 KB a second.

@@ -1,5 +1,7 @@
 # The pings between output harmed plain clients
 
+*What this entry leaves open is settled by [doubt](../doubt.md).*
+
 **Found by** a tester of the fixes, a model; mended-orders-1 and mended-orders-5. [Our own fix](a-proxy-hid-a-plain-clients-download.md) caused both.
 
 **How it showed.** Python's `websocket-client` sent 6,000 asks in one thread and read in another, and hung after some hundred answers. And a listener that was 60 KB behind when it was banned got a broken pipe in place of its last pushes and the reason.

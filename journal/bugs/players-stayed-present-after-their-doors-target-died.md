@@ -1,5 +1,7 @@
 # Players stayed present after their door's target had died
 
+*What this entry leaves open is settled by [doubt](../doubt.md).*
+
 **Found by** the tester of the record, a model; record-1.
 
 **How it showed.** A node died while a door moved to it. One batch of players counted as present for up to a minute more.

@@ -218,6 +218,8 @@ impl<A: Actor> Instance for Typed<A> {
             }
             Call::Away { session, client } => state.actor.live.on_away(session, client, cx),
             Call::Back { session, client } => state.actor.live.on_back(session, client, cx),
+            Call::Doubt { session, client } => state.actor.live.on_doubt(session, client, cx),
+            Call::Heard { session, client } => state.actor.live.on_heard(session, client, cx),
             Call::Answer { then, answer, .. } => {
                 inbox.answer_handler(&then.name)?(&mut state.actor.live, answer, &then.body, cx)?;
             }
@@ -278,6 +280,8 @@ fn sender_of<'a>(call: Call<'a>, own: &'a crate::Address) -> Sender<'a> {
         | Call::Admit { session, client }
         | Call::Away { session, client }
         | Call::Back { session, client }
+        | Call::Doubt { session, client }
+        | Call::Heard { session, client }
         | Call::Leave { session, client, .. } => Sender::Session(session, client),
         Call::Answer { from: actor, .. } | Call::Undelivered { to: actor, .. } => {
             Sender::Actor(actor)

@@ -111,6 +111,7 @@ impl Driver {
         let connection = ConnectionId(self.connections_made);
         self.connections.retain(|_, it| *it != player);
         self.connections.insert(connection, player);
+        self.players[player].is_in_doubt = false;
         self.players[player].greet().into_iter().for_each(|event| self.say(connection, event));
         self.settle();
     }
@@ -119,6 +120,14 @@ impl Driver {
     pub(crate) fn disconnect(&mut self, connection: ConnectionId) {
         self.ticks_until = self.cluster.now + config().session_timeout * 2;
         self.say(connection, ClientEvent::Closed);
+        self.settle();
+    }
+
+    #[track_caller]
+    pub(crate) fn set_in_doubt(&mut self, player: usize, is_in_doubt: bool) {
+        let connection = self.connection_of(player).expect("this client is away");
+        self.players[player].is_in_doubt = is_in_doubt;
+        self.say(connection, if is_in_doubt { ClientEvent::InDoubt } else { ClientEvent::Heard });
         self.settle();
     }
 
@@ -132,6 +141,9 @@ impl Driver {
         let Some(connection) = self.connection_of(player) else {
             panic!("{subject} is away, and can send nothing until `come_back`");
         };
+        if self.players[player].is_in_doubt {
+            self.set_in_doubt(player, false);
+        }
         let event = match through_a_door(&frame) {
             Ok(frame) => Some(ClientEvent::Frame(frame)),
             Err(why) => self.players[player].hear(DoorFrame::Error { why }),

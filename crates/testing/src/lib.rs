@@ -146,13 +146,27 @@ impl World {
         }
     }
 
+    /// Puts a session's client in doubt, which calls [`Actor::on_doubt`] if the kind has [`PRESENCE`](Actor::PRESENCE).
+    /// It still receives everything. The doubt ends once it sends something, [comes back](Self::come_back) or
+    /// [drops out](Self::drop_out).
+    #[track_caller]
+    pub fn doubt<A>(&mut self, session: &Session<A>) {
+        if self.closed(session).is_none() {
+            self.driver.get_mut().set_in_doubt(session.player, true);
+        }
+    }
+
     /// Gives a client that dropped out what it has missed, but for the messages that
     /// [newer ones replaced](decant::Context::broadcast_newest), and calls [`Actor::on_back`].
+    /// For one that is only [in doubt](Self::doubt), it calls [`Actor::on_heard`].
     #[track_caller]
     pub fn come_back<A>(&mut self, session: &Session<A>) {
         if self.closed(session).is_none() {
             let driver = self.driver.get_mut();
             let is_away = driver.connection_of(session.player).is_none();
+            if !is_away && driver.players[session.player].is_in_doubt {
+                return driver.set_in_doubt(session.player, false);
+            }
             assert!(is_away, "this client is not away; call `drop_out` first");
             driver.connect(session.player);
         }

@@ -16,6 +16,8 @@ pub struct Pitch {
     sessions: Vec<SessionId>,
     /// Lines such as `ann away`.
     news: Vec<String>,
+    /// The subject of each client that was in doubt.
+    doubts: Vec<String>,
     positions: u64,
     is_locked: bool,
     waiting: Vec<Asker<Wait>>,
@@ -26,6 +28,12 @@ pub struct Pitch {
 #[derive(Debug)]
 pub struct News;
 message!(News, "news" => Vec<String>);
+
+/// Asks whose presence has been in doubt.
+#[data]
+#[derive(Debug)]
+pub struct Doubts;
+message!(Doubts, "doubts" => Vec<String>);
 
 /// Sends the next position, as a broadcast and as a push to each session, and returns its number.
 #[data]
@@ -102,7 +110,7 @@ impl Actor for Pitch {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<News>().public::<Kick>().public::<Wait>().public::<Forget>();
-        inbox.public::<Referee>().internal::<Opened>().answer::<Wait>();
+        inbox.public::<Referee>().public::<Doubts>().internal::<Opened>().answer::<Wait>();
     }
 
     fn admit(&self, _: &Address, client: &Client) -> Result<(), String> {
@@ -121,6 +129,10 @@ impl Actor for Pitch {
         self.news.push(format!("{} back", client.subject));
     }
 
+    fn on_doubt(&mut self, _: SessionId, client: &Client, _: &mut Context<Self>) {
+        self.doubts.push(client.subject.clone());
+    }
+
     fn on_leave(&mut self, _: SessionId, client: &Client, why: &Failure, _: &mut Context<Self>) {
         self.news.push(format!("{} {:?}", client.subject, why.code));
     }
@@ -129,6 +141,12 @@ impl Actor for Pitch {
 impl Handle<News> for Pitch {
     fn handle(&mut self, _: News, _: &mut Context<Self>) -> Vec<String> {
         self.news.clone()
+    }
+}
+
+impl Handle<Doubts> for Pitch {
+    fn handle(&mut self, _: Doubts, _: &mut Context<Self>) -> Vec<String> {
+        self.doubts.clone()
     }
 }
 

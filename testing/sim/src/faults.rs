@@ -366,6 +366,7 @@ impl World {
             Fault::PlayerTrouble => {
                 let player = self.rng.usize(..self.players.len());
                 self.trouble_player(player, span)?;
+                self.doubt_player(player / 2, !span.is_multiple_of(3));
             }
             Fault::StoreSlow => self.objects.slow_until = until,
             Fault::StoreOutage => self.objects.down_until = until + span,

@@ -367,6 +367,8 @@ fn read(call: Call<'_>) -> (Input, Deed) {
         Call::Leave { session, .. } => Input::Leave(session),
         Call::Away { session, .. } => Input::Away(session),
         Call::Back { session, .. } => Input::Back(session),
+        Call::Doubt { session, .. } => Input::Doubt(session),
+        Call::Heard { session, .. } => Input::Heard(session),
         Call::Answer { from, then, answer } => {
             let Note { stamp: to, deed } = Note::read(&then.body);
             let answer = answer.ok().map(|body| Note::read(body).stamp);

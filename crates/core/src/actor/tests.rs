@@ -170,7 +170,7 @@ impl Node {
             barred: Default::default(),
             members: Default::default(),
             crashed: Default::default(),
-            callers: Default::default(),
+            recently_dead: Default::default(),
             mail_lag_ms: 0,
             trust: Default::default(),
             closures: Default::default(),
@@ -483,7 +483,7 @@ fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
         lease: Some((Generation(1), Instant::NEVER)),
         slice: Duration::ZERO,
         interim_bytes: 0,
-        awaits_holders: false,
+        inquiry: Default::default(),
         chores: Default::default(),
         remedy: None,
     }

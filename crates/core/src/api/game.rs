@@ -215,6 +215,10 @@ pub enum Call<'a> {
     Away { session: SessionId, client: &'a Client },
     /// A client that was away has resumed, or has been heard from again.
     Back { session: SessionId, client: &'a Client },
+    /// It isn't known whether a session's client is still there. Only for a kind that [watches presence](Game::watches_presence).
+    Doubt { session: SessionId, client: &'a Client },
+    /// A client that was in doubt is there.
+    Heard { session: SessionId, client: &'a Client },
     /// The answer to an [`Output::Ask`], with the `then` given there.
     Answer { from: &'a Address, then: &'a Message, answer: Result<&'a Bytes, &'a Failure> },
     /// An [`Output::Tell`] has come back, since it didn't run at its receiver.
@@ -223,8 +227,16 @@ pub enum Call<'a> {
 }
 
 /// The [names](Call::name) of the calls that have no message.
-pub const HOOKS: [&str; 6] =
-    ["on_join", "on_delete", "on_leave", "on_away", "on_back", "on_undelivered"];
+pub const HOOKS: [&str; 8] = [
+    "on_join",
+    "on_delete",
+    "on_leave",
+    "on_away",
+    "on_back",
+    "on_doubt",
+    "on_heard",
+    "on_undelivered",
+];
 
 impl<'a> Call<'a> {
     pub(crate) fn caller(self) -> Caller<'a> {
@@ -236,6 +248,8 @@ impl<'a> Call<'a> {
             | Self::Leave { client, .. }
             | Self::Away { client, .. }
             | Self::Back { client, .. }
+            | Self::Doubt { client, .. }
+            | Self::Heard { client, .. }
                 if !client.backend =>
             {
                 Caller::Player(&client.subject)
@@ -253,6 +267,8 @@ impl<'a> Call<'a> {
             Self::Leave { .. } => "on_leave",
             Self::Away { .. } => "on_away",
             Self::Back { .. } => "on_back",
+            Self::Doubt { .. } => "on_doubt",
+            Self::Heard { .. } => "on_heard",
             Self::Undelivered { .. } => "on_undelivered",
         }
     }

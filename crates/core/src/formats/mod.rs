@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use self::layout::Layout;
-use crate::actor::{self, Entry, Receipts, RuntimeState, address_in};
+use crate::actor::{self, Attendance, Entry, Receipts, RuntimeState, address_in};
 use crate::api::disk::LOG_FORMAT;
 use crate::driver::{PEER_VERSIONS, PeerMessage};
 use crate::encoding::{encode, take_stored};
@@ -36,6 +36,12 @@ fn the_log_changes_only_with_its_format() {
 fn the_log_has_only_gained_variants_since_format_13() {
     let [old, new] =
         [13, LOG_FORMAT].map(|it| std::fs::read_to_string(path_of(&format!("log-{it}"))).unwrap());
+    // An `Option` has become an enum whose first two variants have the same bytes.
+    assert_eq!(
+        encode(&[None, Some(300u64)]),
+        encode(&[Attendance::Present, Attendance::Away(300)])
+    );
+    let old = old.replace("Session.away: Option<u64>", "Session.attendance: Attendance");
     let type_of =
         |line: &str| String::from_iter(line.chars().take_while(|it| it.is_alphanumeric()));
     for name in old.lines().map(type_of).filter(|it| !it.is_empty()) {

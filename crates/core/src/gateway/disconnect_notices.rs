@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use decant_wire::{Binding, Code};
 
 use super::Connection;
-use super::channel::{ChannelState, Presence, Stage};
+use super::channel::{ChannelState, Stage};
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range, SessionId};
@@ -142,7 +142,7 @@ impl DisconnectNotices {
                 Stage::Claimed(_) => return None,
                 _ if !may_resume || has_left => End::Dismiss { is_denied },
                 _ if !connection.may_have_handed_over(cx) => End::Away,
-                Stage::Bound(_) if state.presence == Presence::Ignored => return None,
+                Stage::Bound(_) if state.presence.is_none() => return None,
                 _ => End::MayBeAway,
             };
             Some(DisconnectNotice::of(cx, state, (epoch, end)))
@@ -153,6 +153,10 @@ impl DisconnectNotices {
     /// The session has a channel here again.
     pub(super) fn withdraw(&mut self, session: SessionId) {
         self.unheard.remove(&session);
+    }
+
+    pub(super) fn has(&self, session: SessionId) -> bool {
+        self.unheard.contains_key(&session)
     }
 
     pub(super) fn hear(&mut self, cx: &mut Context, receipt: Receipt, news: &News) {

@@ -1,4 +1,4 @@
-//! Telling the actors that want to know when their client falls silent, and when it is back.
+//! Telling the actors that want to know whether their client is present, in doubt or away.
 //!
 //! The driver does the listening, because only it knows whether a socket is being read. The news
 //! travels in the channel's attaches, so it is repeated until it arrives, and again for each new
@@ -6,12 +6,28 @@
 
 use decant_wire::Channel;
 
-use super::channel::Presence;
-use super::{Connection, Shared};
-use crate::api::client::ClientAction;
+use super::{Connection, Gateway, Shared};
+use crate::api::client::{ClientAction, Presence};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
+use crate::mail::{Mail, News, Receipt, SessionMail};
+
+impl Gateway {
+    /// Tells an actor that misses a session if this node has neither its channel nor news of its end.
+    pub(super) fn answer_if_lacking(&self, cx: &mut Context, receipt: Receipt, news: &News) {
+        let (&News::Missed(actor, epoch), Receipt { session, binding, .. }) = (news, receipt)
+        else {
+            return;
+        };
+        let id = self.by_session.get(&session.with_channel(Channel(0)));
+        let state = id.and_then(|id| self.connections[id].channels.get(&session.channel()));
+        let is_here = state.is_some_and(|it| it.binding().is_none_or(|it| it == binding));
+        if !is_here && !self.shared.disconnect_notices.has(session) {
+            cx.post(actor, Mail::Session(session, binding, SessionMail::MayBeAway(epoch)));
+        }
+    }
+}
 
 impl Connection {
     /// The actor of this channel has said that it wants to know.
@@ -23,20 +39,20 @@ impl Connection {
         shared: &mut Shared,
     ) {
         let Some(state) = self.channels.get_mut(&channel) else { return };
-        state.presence = Presence::Present;
-        match self.silence {
+        state.presence = Some(Presence::Present);
+        match self.presence {
             None => {
-                (self.silence, self.silent_since) = (Some(false), None);
-                cx.act(Action::Client(id, ClientAction::Watch { is_silent: false }));
+                (self.presence, self.silent_since) = (Some(Presence::Present), None);
+                cx.act(Action::Client(id, ClientAction::Watch(Presence::Present)));
             }
-            Some(true) => self.note_silence(cx, id, shared, true),
-            Some(false) => {}
+            Some(Presence::Present) => {}
+            Some(presence) => self.note_presence(cx, id, shared, presence),
         }
     }
 
     pub(super) fn unwatch_if_needless(&mut self, cx: &mut Context, id: ConnectionId) {
-        if self.channels.values().all(|it| it.presence == Presence::Ignored) {
-            self.silence = None;
+        if self.channels.values().all(|it| it.presence.is_none()) {
+            self.presence = None;
             if !self.is_watched {
                 self.silent_since = None;
                 cx.act(Action::Client(id, ClientAction::Unwatch));
@@ -44,21 +60,21 @@ impl Connection {
         }
     }
 
-    pub(super) fn note_silence(
+    pub(super) fn note_presence(
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
         shared: &mut Shared,
-        is_silent: bool,
+        presence: Presence,
     ) {
-        self.silent_since = is_silent.then_some(cx.now.instant);
-        let Some(silence) = &mut self.silence else { return };
-        *silence = is_silent;
+        self.silent_since = (presence == Presence::Away).then_some(cx.now.instant);
+        let Some(known) = &mut self.presence else { return };
+        *known = presence;
         // A new epoch, so that a late copy of the news before can't undo this.
         self.epoch.hops += 1;
         let channels: Vec<_> = self.channels.keys().copied().collect();
-        for state in self.channels.values_mut().filter(|it| it.presence != Presence::Ignored) {
-            state.presence = if is_silent { Presence::Silent } else { Presence::Present };
+        for state in self.channels.values_mut() {
+            state.presence = state.presence.and(Some(presence));
         }
         channels.into_iter().for_each(|channel| self.resend(cx, id, channel, &mut shared.watched));
     }

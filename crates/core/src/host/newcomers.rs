@@ -10,12 +10,14 @@
 //!
 //! A client that has left its holder in a drain lost nothing, and its new node may be unable to call, behind
 //! a link that is cut. So if an actor still misses such a client, every member is asked, and must answer.
-//! The same goes for a holder that stays silent after a move. The announcement says where the actors are,
-//! since a node without the directory may not know.
+//! The announcement says where the actors are, since a node without the directory may not know.
+//!
+//! No wait for an answer ends by time alone while that answer may still come. The clients are in doubt meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::actor::Inquiry;
 use crate::api::tuning::actors::{TIME_FOR_LATE_MAIL, TIME_TO_NAME_HOLDERS};
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::cluster::routes::Route;
@@ -26,12 +28,13 @@ use crate::peer::{Announcement, Round, Traffic};
 use crate::time::Instant;
 
 /// What a doubt is about.
+#[derive(Clone)]
 pub(super) enum Subject {
     /// A shard that has just arrived, or has come back.
     Shard(Route),
     /// Nodes that have just died. Until the doubt ends, actors take them for members.
     Deaths(Vec<NodeId>),
-    /// Actors with a session that has left its holder, perhaps for another node, or whose holder hasn't attached.
+    /// Actors with a session that has left its holder, perhaps for another node.
     Actors(BTreeSet<ActorId>),
 }
 
@@ -45,7 +48,6 @@ pub(super) struct Newcomers {
 
 struct Doubt {
     subject: Subject,
-    began: Instant,
     step: Step,
 }
 
@@ -67,7 +69,7 @@ impl Newcomers {
             Subject::Deaths(_) => Step::Waiting(cx.now.instant),
             Subject::Actors(_) => Step::Waiting(cx.after(TIME_TO_NAME_HOLDERS)),
         };
-        self.doubts.push(Doubt { subject, began: cx.now.instant, step });
+        self.doubts.push(Doubt { subject, step });
     }
 
     /// Actors that come soon after each other share a doubt, so that there are few.
@@ -81,12 +83,16 @@ impl Newcomers {
         }
     }
 
-    pub(super) fn contains(&self, id: ActorId) -> bool {
-        self.doubts.iter().any(|it| match &it.subject {
-            Subject::Shard(route) => route.range.contains(id),
-            Subject::Deaths(_) => false,
-            Subject::Actors(ids) => ids.contains(&id),
-        })
+    pub(super) fn inquiry(&self, id: ActorId) -> Inquiry {
+        let mut inquiry = Inquiry::default();
+        for doubt in &self.doubts {
+            match &doubt.subject {
+                Subject::Shard(route) => inquiry.awaits_holders |= route.range.contains(id),
+                Subject::Deaths(_) => {}
+                Subject::Actors(ids) => inquiry.awaits_members |= ids.contains(&id),
+            }
+        }
+        inquiry
     }
 
     /// The dead nodes that actors are yet to hear of.
@@ -122,17 +128,22 @@ impl Newcomers {
         }
     }
 
-    /// Returns the doubts that have ended.
+    /// Returns the subjects whose actors must look at their sessions: their doubts have ended, or have begun to
+    /// wait for answers.
     pub(super) fn tick(
         &mut self,
         cx: &mut Context,
         may_lack_holders: impl Fn(Range) -> bool,
     ) -> Vec<Subject> {
         self.callers.retain(|node, until| !cx.is_past(*until) && !cx.view.is_dead(*node));
-        let has_ended = |doubt: &mut Doubt| {
-            doubt.advance(cx, (&self.callers, &mut self.rounds), &may_lack_holders)
-        };
-        self.doubts.extract_if(.., has_ended).map(|it| it.subject).collect()
+        let mut due = Vec::new();
+        self.doubts.retain_mut(|doubt| {
+            let rounds = self.rounds;
+            let has_ended = doubt.advance(cx, (&self.callers, &mut self.rounds), &may_lack_holders);
+            due.extend((has_ended || self.rounds > rounds).then(|| doubt.subject.clone()));
+            !has_ended
+        });
+        due
     }
 }
 
@@ -152,8 +163,6 @@ impl Doubt {
         may_lack_holders: impl Fn(Range) -> bool,
     ) -> bool {
         let route = self.route();
-        // One that is only behind with its mail gets as long as a session's holder does.
-        let latest = self.began + (LONGEST_RESEND * 2).max(cx.config.session_timeout / 2);
         // Other nodes' views are seldom ahead of this one's, and without the route nobody attaches.
         let is_unseen = |it: Route| {
             cx.view.shard(it.range.first).is_none_or(|seen| seen.generation < it.generation)
@@ -167,7 +176,7 @@ impl Doubt {
                 }
                 self.step = Step::Waiting(cx.now.instant);
             }
-            Step::Waiting(until) if is_unseen && !cx.is_past(latest) => {
+            Step::Waiting(until) if is_unseen => {
                 *until = cx.after(TIME_TO_NAME_HOLDERS).max(*until);
             }
             Step::Waiting(until) if cx.is_past(*until) => {
@@ -176,7 +185,7 @@ impl Doubt {
                 // A caller may have joined since this node lost the directory.
                 let mut nodes = BTreeMap::from_iter(callers.keys().map(|node| (*node, until)));
                 if asks_all {
-                    nodes.extend(cx.view.living().map(|node| (node, latest)));
+                    nodes.extend(cx.view.living().map(|node| (node, Instant::NEVER)));
                 }
                 let has_ended = nodes.is_empty();
                 announce(cx, Round(*rounds), &self.subject, &nodes);
@@ -191,8 +200,7 @@ impl Doubt {
                 if resend::is_due(*ticks) {
                     announce(cx, *round, &self.subject, nodes);
                 }
-                // Only the actors that miss a client wait for as long as an answer is said to be coming.
-                return nodes.is_empty() || (cx.is_past(latest) && !asks_all);
+                return nodes.is_empty();
             }
         }
         false

@@ -117,7 +117,7 @@ impl Host {
             },
             // Lists leave a tombstone out until it is back, so nobody may learn sooner that it has started.
             interim_bytes: if slot.is_tombstone { 0 } else { self.scheduler.interim_bytes(lane) },
-            awaits_holders: false,
+            inquiry: Default::default(),
             chores: Chores::default(),
             remedy: None,
         });
@@ -130,8 +130,8 @@ impl Host {
             if visit.chores.reattach {
                 slot.note_dropped_mail(cx.now.instant);
             }
-            visit.awaits_holders =
-                !cx.is_past(slot.awaits_holders_until) || self.newcomers.contains(id);
+            visit.inquiry = self.newcomers.inquiry(id);
+            visit.inquiry.awaits_holders |= !cx.is_past(slot.awaits_holders_until);
         } else {
             visit.chores.catch_up = std::mem::take(&mut slot.chores.catch_up);
         }

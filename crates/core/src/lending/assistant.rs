@@ -137,7 +137,7 @@ impl Shift<'_> {
 }
 
 fn is_routine(gateway: &Gateway, event: &Event) -> bool {
-    use ClientEvent::{Frame, Heard, Overdrawn, Silent, Written};
+    use ClientEvent::{Frame, Heard, InDoubt, Overdrawn, Silent, Written};
     use ClientFrame::{Ack, Leave, Piece, Queued, Seen, Send, Trace, Want};
     match event {
         Event::Client(
@@ -147,6 +147,7 @@ fn is_routine(gateway: &Gateway, event: &Event) -> bool {
             | Written
             | Overdrawn(_)
             | Silent
+            | InDoubt
             | Heard,
         ) => !gateway.has_overflow(*id),
         Event::Door(_, DoorEvent::Packets(_) | DoorEvent::Traced(_)) => true,

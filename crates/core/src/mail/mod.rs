@@ -106,6 +106,8 @@ pub(crate) enum SessionMail {
         delivered: u64,
         received: u64,
         wanted: Wanted,
+        /// Whether its client's presence is in doubt.
+        is_in_doubt: bool,
         /// The weight that may be delivered and unconfirmed from now on.
         window: u32,
         bearer: Arc<Bearer>,
@@ -128,7 +130,7 @@ pub(crate) enum SessionMail {
     Inquire(Expiry),
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
-    /// The same, unless it has handed over to a node that has yet to be heard.
+    /// The same, unless it has handed over or moved to a node that has yet to be heard.
     MayBeAway(Epoch),
     Leave,
     /// The holder with this epoch has ended the client's channel for good. A later holder may have another.
@@ -373,6 +375,9 @@ pub(crate) enum News {
     Late(Attempt, WallTime),
     /// This actor asks whether it may forget a closed session.
     MayForget(ActorId),
+    /// This actor has long had no attach from the session's holder, which had this epoch. That node attaches,
+    /// or answers [`SessionMail::MayBeAway`] if it lacks the channel.
+    Missed(ActorId, Epoch),
 }
 
 impl News {

@@ -78,6 +78,11 @@ pub(crate) struct WebSocket {
     pub(crate) unanswered_pings: u8,
     /// The last ping's number.
     last_ping: u8,
+    /// The output since that ping, as far as its client shows only by pongs that it reads.
+    pub(crate) bytes_since_ping: usize,
+    /// At least as much as lies between the last answered ping and the next, and the most between any two that followed.
+    pub(crate) bytes_before_answer: usize,
+    longest_gap: usize,
 }
 
 pub(crate) const NORMAL_CLOSURE: u16 = 1000;
@@ -140,6 +145,11 @@ impl WebSocket {
     pub(crate) fn ping(&mut self) {
         if self.stage == Stage::Open {
             self.last_ping = self.last_ping.wrapping_add(1);
+            let gap = std::mem::take(&mut self.bytes_since_ping);
+            match self.unanswered_pings {
+                0 => (self.bytes_before_answer, self.longest_gap) = (gap, 0),
+                _ => self.longest_gap = self.longest_gap.max(gap),
+            }
             let number: &[u8] = if self.unanswered_pings > 0 { &[self.last_ping] } else { &[] };
             frame::put(&mut self.output, Opcode::Ping, number);
             self.unanswered_pings = self.unanswered_pings.saturating_add(1);
@@ -249,6 +259,7 @@ impl WebSocket {
                     [number] => self.unanswered_pings.min(self.last_ping.wrapping_sub(number)),
                     _ => self.unanswered_pings.saturating_sub(1),
                 };
+                self.bytes_before_answer = self.longest_gap;
                 return Ok(Step::Chatter);
             }
             Opcode::Ping => {

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use decant_core::api::client::Presence;
 use decant_core::{api::access::SubjectId, ids::ConnectionId};
 use decant_edge::{EdgeConfig, EdgeEvent, Kind, Limits};
 use rustls::{
@@ -434,7 +435,7 @@ fn a_call_that_waits_for_its_response_is_not_silent() {
     let server =
         Server::start(config(Limits { silence: Duration::from_millis(200), ..Limits::default() }));
     let (_caller, id) = server.call(server.address);
-    server.with(move |edge| edge.watch(id, false));
+    server.with(move |edge| edge.watch(id, Presence::Present));
     assert!(server.events.recv_timeout(Duration::from_secs(1)).is_err());
 }
 
@@ -513,7 +514,7 @@ fn a_caller_whose_window_stays_closed_for_seconds_is_not_silent() {
     let (_caller, id) = server.call(server.address);
     server.with(move |edge| {
         edge.send(id, Kind::Http, &vec![7; 4_000_000]);
-        edge.watch(id, false);
+        edge.watch(id, Presence::Present);
     });
     assert!(server.events.recv_timeout(Duration::from_secs(6)).is_err());
 }

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use decant_core::api::client::Presence;
 use decant_core::api::{
     access::{Refused, SubjectId},
     door::{DoorAction, DoorEvent},
@@ -267,7 +268,7 @@ fn a_listener_that_is_closed_after_a_move_reads_all_that_is_behind_earlier_pings
     assert_echoes(&mut client, "hello");
     let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("expected a message") };
     a.0.with(move |edge| {
-        edge.watch(connection, false);
+        edge.watch(connection, Presence::Present);
         (0..8).for_each(|_| edge.send(connection, Kind::Binary, &[7; 5000]));
     });
     let moved = a.move_socket(&b);
@@ -287,23 +288,32 @@ fn a_silence_goes_on_through_a_move() {
     let mut client = clients::connect(DOOR);
     assert_echoes(&mut client, "hello");
     let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("expected a message") };
-    a.0.with(move |edge| edge.watch(connection, false));
+    a.0.with(move |edge| edge.watch(connection, Presence::Present));
     // Below the WebSocket, which would answer.
     let mut frame = [0; 2];
     client.get_mut().read_exact(&mut frame).unwrap();
     assert_eq!(frame, [0x89, 0]);
 
     let moved = a.move_socket(&b);
-    b.0.with(move |edge| edge.watch(moved, false));
+    b.0.with(move |edge| edge.watch(moved, Presence::Present));
     assert!(matches!(b.0.next(), EdgeEvent::Silent(silent) if silent == moved));
     b.0.with(move |edge| edge.send(moved, Kind::Text, b""));
     client.get_mut().read_exact(&mut frame).unwrap();
     assert_eq!(frame, [0x81, 0], "it was pinged again");
 }
 
-/// The target's kernel has yet to send anything again, so the output passes for a download.
+/// The target's kernel has yet to send anything again, so the line may have been back for seconds.
 #[test]
-fn known_issue_a_silence_goes_on_through_a_move_though_much_output_waits() {
+fn a_silence_is_a_doubt_in_time_while_a_moved_sockets_output_waits() {
+    assert_doubt_after_a_move(20_000);
+}
+
+#[test]
+fn so_it_is_if_that_output_is_little() {
+    assert_doubt_after_a_move(200);
+}
+
+fn assert_doubt_after_a_move(bytes: usize) {
     // So long that no look is due by the real clock.
     let silence = Duration::from_secs(4000);
     let Some([a, b]) = two_hosts_with(Limits { silence, ..Limits::default() }, None) else {
@@ -314,15 +324,14 @@ fn known_issue_a_silence_goes_on_through_a_move_though_much_output_waits() {
     // From here on the client's kernel gets nothing.
     shell("nft 'table ip t { chain c { type filter hook input priority 0; policy drop; }; }'");
     let moved = a.move_socket(&b);
-    let is_reported = b.0.with(move |edge| {
-        edge.watch(moved, false);
-        edge.send(moved, Kind::Binary, &[7; 20_000]);
+    let events = b.0.with(move |edge| {
+        edge.watch(moved, Presence::Present);
+        edge.send(moved, Kind::Binary, &vec![7; bytes]);
         let began = std::time::Instant::now();
         (0..=10).for_each(|eighths| edge.flush(began + silence / 8 * eighths));
-        std::iter::from_fn(|| edge.poll()).any(|it| matches!(it, EdgeEvent::Silent(_)))
+        Vec::from_iter(std::iter::from_fn(|| edge.poll()))
     });
-    // Not `should_panic`, since without root this test is skipped.
-    assert!(!is_reported, "the silence is reported in time now, so make this a regular test");
+    assert!(matches!(events[..], [EdgeEvent::InDoubt(_)]), "{events:?}");
 }
 
 #[test]

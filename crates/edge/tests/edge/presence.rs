@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use decant_core::api::client::Presence;
 use decant_core::ids::ConnectionId;
 use decant_edge::{Edge, EdgeEvent, Kind, Limits};
 use tungstenite::{Message, WebSocket, protocol::Role};
@@ -28,12 +29,26 @@ fn reported_at(
     id: ConnectionId,
     passes: impl IntoIterator<Item = u32>,
 ) -> Option<u32> {
-    edge.watch(id, false);
-    let began = Instant::now();
-    passes.into_iter().find(|percent| {
+    doubted_and_reported_at(edge, id, passes).1
+}
+
+/// The same, and before that the pass at which it is in doubt.
+fn doubted_and_reported_at(
+    edge: &mut Edge,
+    id: ConnectionId,
+    passes: impl IntoIterator<Item = u32>,
+) -> (Option<u32>, Option<u32>) {
+    edge.watch(id, Presence::Present);
+    let (began, mut doubted) = (Instant::now(), None);
+    let reported = passes.into_iter().find(|percent| {
         edge.flush(began + SILENCE / 100 * *percent);
-        matches!(edge.poll(), Some(EdgeEvent::Silent(_)))
-    })
+        let event = edge.poll();
+        if let Some(EdgeEvent::InDoubt(_)) = event {
+            assert_eq!(doubted.replace(*percent), None, "it was doubted twice");
+        }
+        matches!(event, Some(EdgeEvent::Silent(_)))
+    });
+    (doubted, reported)
 }
 
 #[test]
@@ -61,13 +76,16 @@ fn a_ping_that_goes_out_late_still_has_time_for_its_answer() {
 }
 
 #[test]
-fn a_client_whose_input_waits_unread_is_not_silent() {
+fn a_client_whose_input_waits_unread_is_only_in_doubt() {
     let server = server();
     let (mut client, id) = server.connect();
     server.with(move |edge| edge.pause(id));
     client.send("unread".into()).unwrap();
     thread::sleep(Duration::from_millis(200));
-    assert_eq!(server.with(move |edge| reported_at(edge, id, 1..500)), None);
+    assert_eq!(
+        server.with(move |edge| doubted_and_reported_at(edge, id, 1..500)),
+        (Some(100), None)
+    );
 }
 
 #[test]
@@ -76,7 +94,7 @@ fn a_client_that_is_in_the_middle_of_a_download_is_not_silent() {
     let (mut client, id) = server.connect();
     server.with(move |edge| edge.send(id, Kind::Binary, &vec![0; 16 << 20]));
     let began = Instant::now();
-    server.with(move |edge| edge.watch(id, false));
+    server.with(move |edge| edge.watch(id, Presence::Present));
     for quarter in 1..=12 {
         client.get_ref().sock.peek(&mut [0]).unwrap();
         // On the edge's own thread, so that the look comes right after the read.
@@ -86,6 +104,7 @@ fn a_client_that_is_in_the_middle_of_a_download_is_not_silent() {
             client
         });
     }
+    assert!(matches!(server.next(), EdgeEvent::InDoubt(_)));
     server.with(|edge| assert!(edge.poll().is_none(), "it was taken for silent"));
     assert!(server.events.try_recv().is_err(), "it was taken for silent");
 }
@@ -97,7 +116,7 @@ fn a_silence_counts_from_when_the_kernel_got_the_last_byte() {
     let server = server();
     let (mut client, id) = server.connect();
     let (mut client, sent) = server.with(move |edge| {
-        edge.watch(id, false);
+        edge.watch(id, Presence::Present);
         client.send("last".into()).unwrap();
         let sent = Instant::now();
         thread::sleep(Duration::from_secs(2));
@@ -120,7 +139,7 @@ fn a_pong_that_is_read_unannounced_counts() {
     client.send("unread".into()).unwrap();
     thread::sleep(Duration::from_millis(200));
     let mut client = server.with(move |edge| {
-        edge.watch(id, false);
+        edge.watch(id, Presence::Present);
         edge.resume(id);
         edge.flush(Instant::now() + SILENCE / 3);
         assert!(client.read().unwrap().is_ping());
@@ -153,7 +172,7 @@ fn a_watched_client_is_pinged_all_through_a_download() {
     let text = "é".repeat(120_000);
     let sent = text.clone();
     server.with(move |edge| {
-        edge.watch(id, false);
+        edge.watch(id, Presence::Present);
         edge.send(id, Kind::Text, sent.as_bytes());
     });
     (0..29).for_each(|_| assert!(client.read().unwrap().is_ping()));
@@ -164,7 +183,7 @@ fn a_watched_client_is_pinged_all_through_a_download() {
 fn a_client_that_answers_only_the_last_of_several_pings_gets_no_fewer() {
     let server = server();
     let (mut client, id) = server.connect();
-    server.with(move |edge| edge.watch(id, false));
+    server.with(move |edge| edge.watch(id, Presence::Present));
     for download in 0..12 {
         server.with(move |edge| edge.send(id, Kind::Binary, &[7; 30 << 13]));
         // Below the WebSocket, which would answer each.
@@ -207,7 +226,7 @@ fn a_burst_brings_too_few_pings_to_pass_for_a_flood() {
         let server = server();
         let (mut client, id) = server.connect();
         server.with(move |edge| {
-            edge.watch(id, false);
+            edge.watch(id, Presence::Present);
             (0..count).for_each(|_| match may_ping {
                 true => edge.send(id, Kind::Binary, &vec![7; size]),
                 false => edge.send_without_pings(id, Kind::Binary, &vec![7; size]),
@@ -219,24 +238,56 @@ fn a_burst_brings_too_few_pings_to_pass_for_a_flood() {
     }
 }
 
-/// A proxy hides a download, and a line of 30 KB a second needs 4 s for twelve of these.
+/// The client stands for a proxy, which takes a burst at once. Its reader has come to a long gap between two pings.
 #[test]
-#[should_panic(expected = "messages came without a ping")]
-fn known_issue_a_long_burst_has_pings_all_through() {
+fn a_client_is_in_doubt_for_as_long_as_a_narrow_line_needs_to_bring_its_next_ping() {
+    for (answered, reported) in [(0, 100..121), (37, 1600..3400)] {
+        let server = server();
+        let (mut client, id) = server.connect();
+        server.with(move |edge| {
+            edge.watch(id, Presence::Present);
+            (0..100).for_each(|_| edge.send(id, Kind::Binary, &[7; 10_000]));
+        });
+        let mut raw = WebSocket::from_raw_socket(Unanswering(client.get_mut()), Role::Client, None);
+        let mut pings = Vec::new();
+        for _ in 0..100 {
+            while let Message::Ping(payload) = raw.read().unwrap() {
+                pings.push(payload);
+            }
+        }
+        pings.drain(..answered).for_each(|it| client.send(Message::Pong(it)).unwrap());
+        thread::sleep(Duration::from_millis(200));
+        let passes = (20..5000).step_by(20);
+        let found = server.with(move |edge| doubted_and_reported_at(edge, id, passes));
+        assert!(found.1.is_some_and(|at| reported.contains(&at)), "{answered}: {found:?}");
+        assert_eq!(found.0.or(found.1), Some(100));
+    }
+}
+
+/// Neither download has pings between its parts, so the one that follows it waits in the proxy.
+#[test]
+fn so_is_one_whose_download_follows_an_upload_or_began_before_it_was_watched() {
+    for is_watched in [false, true] {
+        let server = server();
+        let (mut client, id) = server.connect();
+        if is_watched {
+            server.with(move |edge| edge.watch(id, Presence::Present));
+        }
+        client.send(vec![7; 20 << 13].into()).unwrap();
+        assert_eq!(client.read().unwrap().len(), 20 << 13);
+        thread::sleep(Duration::from_millis(200));
+        let found = server.with(move |edge| doubted_and_reported_at(edge, id, 1..2000));
+        assert!(matches!(found, (Some(100), Some(1050..1100))), "{found:?}");
+    }
+}
+
+#[test]
+fn a_doubt_ends_with_the_next_byte() {
     let server = server();
     let (mut client, id) = server.connect();
-    server.with(move |edge| {
-        edge.watch(id, false);
-        (0..100).for_each(|_| edge.send(id, Kind::Binary, &[7; 10_000]));
-    });
-    let mut gap = 0;
-    for _ in 0..100 {
-        while client.read().unwrap().is_ping() {
-            gap = 0;
-        }
-        gap += 1;
-        assert!(gap < 12, "{gap} messages came without a ping");
-    }
+    server.with(move |edge| edge.watch(id, Presence::InDoubt));
+    client.send("here".into()).unwrap();
+    assert!(matches!(server.next(), EdgeEvent::Heard(_)));
 }
 
 /// Its pong would wait behind its upload, and it might read nothing meanwhile.
@@ -245,7 +296,7 @@ fn a_client_that_uploads_or_is_left_unread_gets_no_pings_between_its_output() {
     for is_paused in [false, true] {
         let server = server();
         let (mut client, id) = server.connect();
-        server.with(move |edge| edge.watch(id, false));
+        server.with(move |edge| edge.watch(id, Presence::Present));
         match is_paused {
             true => server
                 .with(move |edge| _ = (edge.pause(id), edge.send(id, Kind::Binary, &[7; 100_000]))),
@@ -260,7 +311,7 @@ fn a_listener_that_is_closed_behind_pings_reads_all_at_its_own_pace() {
     let server = server();
     let (mut client, id) = server.connect();
     server.with(move |edge| {
-        edge.watch(id, false);
+        edge.watch(id, Presence::Present);
         (0..8).for_each(|_| edge.send(id, Kind::Binary, &[7; 5000]));
         edge.close(id);
     });

@@ -235,6 +235,8 @@ fn sender_of(call: Call) -> String {
         | Call::Admit { client, .. }
         | Call::Leave { client, .. }
         | Call::Away { client, .. }
+        | Call::Doubt { client, .. }
+        | Call::Heard { client, .. }
         | Call::Back { client, .. } => name(client),
         Call::Message { from: Sender::Actor(actor), .. } | Call::Undelivered { to: actor, .. } => {
             format!("actor {actor}")

@@ -7,6 +7,7 @@ mod handlers;
 mod jobs;
 mod limits;
 mod namesakes;
+mod presence;
 mod realtime;
 mod releases;
 mod rewinds;

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_core::api::operator::Command;
-use decant_e2e::pitch::{News, Pitch};
+use decant_e2e::pitch::{Doubts, News, Pitch};
 use decant_harness::{
     check,
     cluster::{Cluster, Disk, Namespace, Plan, tethered},
@@ -152,11 +152,15 @@ fn seat_ann(cluster: &Cluster) -> Result<(RawClient, String, String)> {
     Ok((ann, source, other))
 }
 
-fn news_of_ann(cluster: &Cluster, node: &str) -> Result<Vec<String>> {
+fn backend_at_the_pitch(cluster: &Cluster, node: &str) -> Result<RawClient> {
     let mut backend = RawClient::stranger_at(cluster, &cluster.client_url(node));
     backend.hello(&cluster.token("backend", &["*"], true), None)?;
     backend.join(Pitch::at(1).address().as_str())?;
-    let news = backend.call(&News)?.into_iter();
+    Ok(backend)
+}
+
+fn news_of_ann(cluster: &Cluster, node: &str) -> Result<Vec<String>> {
+    let news = backend_at_the_pitch(cluster, node)?.call(&News)?.into_iter();
     Ok(Vec::from_iter(news.filter(|it| it.starts_with("ann"))))
 }
 
@@ -202,11 +206,10 @@ fn a_client_is_not_away_while_its_packets_wait_at_the_source_of_its_door() -> Re
     eventually(|| check!(news()? == ["ann away"], "the pitch heard {:?}", news()?))
 }
 
-/// Her silence can't be told from answers that wait at the source. It is a race, since the target must
-/// have found the packets late before her silence is long enough.
+/// Her silence can't be told from answers that wait at the source. So she is in doubt, unless her silence was
+/// long enough before the target found the packets late.
 #[test]
-fn known_issue_a_silent_client_is_away_in_time_though_the_source_of_its_door_is_behind()
--> Result<()> {
+fn a_silent_client_is_reported_in_time_though_the_source_of_its_door_is_behind() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let Some(cluster) = behind_a_slow_provider(folder.path(), "&", &PATIENT)? else {
         return Ok(());
@@ -222,14 +225,17 @@ fn known_issue_a_silent_client_is_away_in_time_though_the_source_of_its_door_is_
             is_silent.store(true, Relaxed);
             paused?;
             thread::sleep(Duration::from_secs(10));
-            let heard = news_of_ann(&cluster, &other);
+            let doubts = || anyhow::Ok(backend_at_the_pitch(&cluster, &other)?.call(&Doubts)?);
+            let heard =
+                news_of_ann(&cluster, &other).and_then(|news| Ok([doubts()?, news].concat()));
             cluster.resume(&source)?;
             heard
         };
-        match &listen()?[..] {
-            [] => println!("it showed: the pitch has heard nothing of a silence of 10 s"),
-            heard => println!("it didn't show this time: the pitch heard {heard:?}"),
-        }
+        let heard = listen()?;
+        ensure!(
+            heard.iter().any(|it| it.starts_with("ann")),
+            "the pitch has heard nothing of a silence of 10 s"
+        );
         anyhow::Ok(())
     })?;
     let news = || news_of_ann(&cluster, &other);

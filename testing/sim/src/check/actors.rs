@@ -18,6 +18,7 @@ struct Pending {
     effects: BTreeMap<EffectId, Stamp>,
     sessions: BTreeSet<SessionId>,
     away: BTreeSet<SessionId>,
+    doubted: BTreeSet<SessionId>,
     /// All that have joined, though they may have left.
     admitted: BTreeSet<SessionId>,
 }
@@ -100,7 +101,17 @@ impl Pending {
                 self.sessions.insert(*session);
                 self.admitted.insert(*session)
             }
-            Input::Away(session) => self.sessions.contains(session) && self.away.insert(*session),
+            Input::Away(session) => {
+                self.doubted.remove(session);
+                self.sessions.contains(session) && self.away.insert(*session)
+            }
+            Input::Doubt(session) => {
+                let is_here = self.sessions.contains(session) && !self.away.contains(session);
+                is_here && self.doubted.insert(*session)
+            }
+            Input::Heard(session) => {
+                self.sessions.contains(session) && self.doubted.remove(session)
+            }
             Input::Back(session) => self.sessions.contains(session) && self.away.remove(session),
             Input::Leave(session) => self.sessions.remove(session),
             Input::Client { session, .. } => self.sessions.contains(session),

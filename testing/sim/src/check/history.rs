@@ -49,6 +49,8 @@ pub(crate) enum Input {
     Undelivered { to: Address, stamp: Stamp },
     Timer(TimerId),
     Effect(EffectId),
+    Doubt(SessionId),
+    Heard(SessionId),
 }
 
 /// One turn.

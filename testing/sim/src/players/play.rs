@@ -281,6 +281,12 @@ impl World {
         Ok(())
     }
 
+    /// The player's node begins or ceases to doubt that it is there.
+    pub(crate) fn doubt_player(&mut self, number: usize, is_in_doubt: bool) {
+        let links = Vec::from_iter(self.players.all[number].links.values().copied());
+        links.into_iter().for_each(|id| self.doubt(id, is_in_doubt));
+    }
+
     /// Its library loses the network without a word, until the player returns.
     pub(crate) fn player_vanishes(&mut self, number: usize) {
         self.excuse_absence(number);

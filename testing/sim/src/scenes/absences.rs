@@ -48,6 +48,17 @@ impl World {
         self.history().any_turn(|turn| matches!(turn.input, Input::Away(_)))
     }
 
+    fn expect_news(&self, due: &[&str]) -> Verdict {
+        let count = |name: &str| {
+            self.history().count_turns(|turn| format!("{:?}", turn.input).starts_with(name))
+        };
+        for name in ["Doubt", "Heard", "Away", "Back", "Leave"] {
+            let (count, times) = (count(name), due.iter().filter(|it| **it == name).count());
+            ensure!(count == times, Progress, "{name} came {count} times, but {due:?} is due");
+        }
+        Ok(())
+    }
+
     fn expect_no_absence(&mut self, seat: Seat, span: Micros) -> Verdict {
         self.run_for(span)?;
         ensure!(!self.has_reported_an_absence(), Undisturbed, "the actor took its client for away");
@@ -214,10 +225,9 @@ fn a_client_is_not_away_whose_handover_is_late_for_over_the_session_timeout() {
     );
 }
 
-/// A node from which nothing gets through looks like one that lacks the client.
+/// A node from which nothing gets through may have the client, so that is in doubt.
 #[test]
-#[should_panic(expected = "the actor took its client for away")]
-fn known_issue_a_client_is_not_away_whose_new_node_is_cut_off_for_over_the_session_timeout() {
+fn a_client_is_not_away_whose_new_node_is_cut_off_for_over_the_session_timeout() {
     tell_with(
         |plan| plan.config.session_timeout = Duration::from_secs(12),
         |world| {
@@ -305,4 +315,112 @@ fn so_is_one_whose_doors_target_dies_unheard_after_the_move() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_client_in_doubt_gets_its_answers_and_outlasts_the_timeout_and_its_actors_move_and_crash() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(12),
+        |world| {
+            let (seat, gateway, owner) = world.sit_apart()?;
+            world.doubt_player(seat.player, true);
+            world.ask(seat, Deed::Push)?;
+            world.place(SAVED, (owner + 1) % 5)?;
+            world.run_for(SECOND)?;
+            world.power_off((gateway + 2) % 5)?;
+            world.run_for(30 * SECOND)?;
+            world.expect_news(&["Doubt"])?;
+            world.doubt_player(seat.player, false);
+            world.run_for(SECOND)?;
+            world.expect_news(&["Doubt", "Heard"])
+        },
+    );
+}
+
+/// Returns the seat of a plain client whose node nothing reaches for 40 s, and which nobody can declare dead.
+fn sit_behind_a_long_cut(world: &mut World) -> Result<Seat, Violation> {
+    world.place(SAVED, 1)?;
+    let seat = world.sit_at(0, SAVED)?;
+    (0..5).for_each(|host| world.cut_directory(host, world.now() + 60 * SECOND));
+    for other in 1..5 {
+        world.delay_packets(0, other, 40 * SECOND);
+    }
+    Ok(seat)
+}
+
+#[test]
+fn a_living_nodes_silence_puts_its_client_in_doubt_and_ends_no_session() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(12),
+        |world| {
+            let seat = sit_behind_a_long_cut(world)?;
+            world.run_for(35 * SECOND)?;
+            world.expect_news(&["Doubt"])?;
+            world.run_for(15 * SECOND)?;
+            world.expect_news(&["Doubt", "Heard"])?;
+            world.ask(seat, Deed::Nothing)
+        },
+    );
+}
+
+/// Its node has given up on the disconnect notice by the time that it gets through again.
+#[test]
+fn a_doubt_ends_in_an_absence_once_the_holder_says_that_it_lacks_the_client() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(12),
+        |world| {
+            world.place(SAVED, 1)?;
+            let seat = world.sit_at(0, SAVED)?;
+            (0..5).for_each(|host| world.cut_directory(host, world.now() + 60 * SECOND));
+            (1..5).for_each(|other| world.cut(0, other, 30 * SECOND));
+            world.cut_connections(seat.player)?;
+            world.run_for(28 * SECOND)?;
+            world.expect_news(&["Doubt"])?;
+            world.run_for(30 * SECOND)?;
+            world.expect_news(&["Doubt", "Away", "Leave"])?;
+            world.player_returns(seat.player)
+        },
+    );
+}
+
+/// The client may have resumed at the node whose mail is late.
+#[test]
+fn a_dead_nodes_client_is_in_doubt_while_another_node_waits_for_its_actors() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let (_, other) = (world.sit_at(0, SAVED)?, world.sit_at(4, SAVED)?);
+        world.put_off_mail(4, 15 * SECOND);
+        world.send_from(other, Deed::Nothing)?;
+        world.run_for(3 * SECOND)?;
+        world.power_off(0)?;
+        world.run_for(5 * SECOND)?;
+        world.expect_news(&["Doubt"])?;
+        world.run_for(10 * SECOND)?;
+        world.expect_news(&["Doubt", "Away"])
+    });
+}
+
+/// n4 is off, and has yet to be declared dead. So the client of the drained n0 could be there.
+#[test]
+fn a_doubt_lasts_while_a_member_is_silent_and_keeps_no_other_absence_back() {
+    tell_with(
+        |plan| {
+            plan.config.failure_timeout = Duration::from_secs(60);
+            plan.config.session_timeout = Duration::from_secs(30);
+        },
+        |world| {
+            world.place(SAVED, 1)?;
+            world.sit_at(0, SAVED)?;
+            world.sit_at(2, SAVED)?;
+            world.order_drain(0, Command::Drain);
+            world.run_for(SECOND)?;
+            world.power_off(4)?;
+            for host in [0, 2] {
+                world.stop(host, Death::Killed)?;
+                world.start(host);
+                world.run_for(12 * SECOND)?;
+            }
+            world.expect_news(&["Doubt", "Away"])
+        },
+    );
 }

@@ -619,7 +619,7 @@ fn mail_for_a_node_that_died_long_ago_is_no_problem() {
     );
 }
 
-/// It goes on sending to the holder of a session, until its actor gives that up.
+/// It goes on sending to the holder of a session, until the directory says that this has died.
 #[test]
 fn a_node_without_the_directory_says_that_a_silent_peer_may_only_have_restarted() {
     tell(|world| {
@@ -631,7 +631,10 @@ fn a_node_without_the_directory_says_that_a_silent_peer_may_only_have_restarted(
         world.cut_directory(1, u64::MAX);
         world.run_for(2 * SECOND)?;
         world.crash(0, SECOND)?;
-        for (seconds, is_named) in [(20, true), (60, false)] {
+        for (seconds, is_named) in [(20, true), (60, true), (10, false)] {
+            if !is_named {
+                world.cut_directory(1, 0);
+            }
             for _ in 0..seconds {
                 world.ask(seat, Deed::Broadcast)?;
                 world.run_for(SECOND)?;

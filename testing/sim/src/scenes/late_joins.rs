@@ -23,9 +23,13 @@ fn joins(world: &World) -> usize {
 }
 
 /// Nobody is declared dead without the directory. A bystander keeps the actor awake, and so forgetting.
+/// A session that the game has closed could be forgotten. One that stays open is only in doubt.
 #[test]
 fn a_gateway_that_was_long_out_of_touch_does_not_have_its_join_admitted_again() {
-    for (is_paused, is_suspended) in [(false, false), (true, false), (false, true)] {
+    let ways = [(false, false), (true, false), (false, true)];
+    for ((is_paused, is_suspended), is_kicked) in
+        ways.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
         tell_with(short_timeout, |world| {
             world.place(SAVED, 1)?;
             world.sit_at(1, SAVED)?;
@@ -34,8 +38,10 @@ fn a_gateway_that_was_long_out_of_touch_does_not_have_its_join_admitted_again() 
             world.run_for(SECOND)?;
             let (before, until) = (joins(world), world.now() + 4 * TIMEOUT);
             (1..5).for_each(|host| world.cut(host, 0, 4 * TIMEOUT));
+            world.history().deed_of_joins = is_kicked.then_some(Deed::Kick);
             let seat = world.try_to_sit(player, SAVED)?;
             world.until("the admission", |world| joins(world) > before)?;
+            world.history().deed_of_joins = None;
             let nodes = Vec::from_iter((0..5).filter_map(|host| world.node_on(host)));
             nodes[1..].iter().for_each(|node| world.break_link(nodes[0], *node));
             if is_paused {
@@ -46,8 +52,12 @@ fn a_gateway_that_was_long_out_of_touch_does_not_have_its_join_admitted_again() 
             world.run_for(until + 6 * SECOND - world.now())?;
             let (count, code) = (joins(world) - before, world.closing_code(seat));
             ensure!(count == 1, OnceInOrder, "the join was admitted {count} times");
-            ensure!(code == Some(Code::Expired), Progress, "its channel's end is {code:?}");
-            Ok(())
+            ensure!(
+                code == is_kicked.then_some(Code::Ended),
+                Progress,
+                "its channel's end is {code:?}"
+            );
+            if is_kicked { Ok(()) } else { world.ask(seat, Deed::Nothing) }
         });
     }
 }

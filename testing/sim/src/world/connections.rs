@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use decant_client::session::Link;
-use decant_core::api::client::{Check, ClientAction, ClientEvent, Grant, Outflow};
+use decant_core::api::client::{Check, ClientAction, ClientEvent, Grant, Outflow, Presence};
 use decant_core::api::door::DoorId;
 use decant_core::driver::Event;
 use decant_core::ids::ConnectionId;
@@ -47,6 +47,8 @@ pub(super) struct Flow {
     resumes: bool,
     /// Whether the player doesn't read, and whether its node wants to hear when it does again.
     congested: bool,
+    /// Whether its node can't tell if its player is there.
+    is_in_doubt: bool,
     owes_report: bool,
     /// Whether it then still takes a little, so that it isn't stuck.
     trickles: bool,
@@ -62,6 +64,14 @@ pub(super) struct Flow {
 }
 
 impl Flow {
+    fn presence(&self) -> Presence {
+        match (self.congested, self.is_in_doubt) {
+            (true, _) => Presence::Away,
+            (false, true) => Presence::InDoubt,
+            (false, false) => Presence::Present,
+        }
+    }
+
     fn check(&self) -> Check {
         let outflow = match (self.congested, self.trickles) {
             (false, _) => Outflow::Clear,
@@ -146,6 +156,7 @@ impl World {
             messages: 0,
             resumes: false,
             congested: false,
+            is_in_doubt: false,
             trickles: false,
             owes_report: false,
             up: Stream::new(),
@@ -345,9 +356,9 @@ impl World {
             }
             ClientAction::Meter(_) | ClientAction::ChangePayer(_) => {}
             ClientAction::SetAside(_) => {}
-            ClientAction::Watch { is_silent } => {
+            ClientAction::Watch(known) => {
                 self.socket(id).watched = true;
-                if is_silent != self.flows[flow].congested {
+                if known != self.flows[flow].presence() {
                     self.report_presence(id);
                 }
             }
@@ -395,12 +406,20 @@ impl World {
     /// The player stops reading, or reads again.
     pub(crate) fn congest(&mut self, id: FlowId, congested: bool) {
         self.excuse_absence(self.flows[id].player);
-        let changed = std::mem::replace(&mut self.flows[id].congested, congested) != congested;
+        let before = self.flows[id].presence();
+        (self.flows[id].congested, self.flows[id].is_in_doubt) = (congested, false);
+        let changed = self.flows[id].presence() != before;
         if let Some((socket, _)) = self.live_socket(id).filter(|_| changed) {
             self.report_written(socket);
             self.report_presence(socket);
         }
         self.agenda.after(0, Happening::Downstream(id));
+    }
+
+    /// The player reads on, and says nothing. That excuses no absence.
+    pub(crate) fn doubt(&mut self, id: FlowId, is_in_doubt: bool) {
+        self.flows[id].is_in_doubt = is_in_doubt;
+        self.live_socket(id).into_iter().for_each(|(socket, _)| self.report_presence(socket));
     }
 
     #[cfg(test)]
@@ -417,8 +436,11 @@ impl World {
 
     fn report_presence(&mut self, id: ConnectionId) {
         if let Socket { flow, host, watched: true, .. } = *self.socket(id) {
-            let is_silent = self.flows[flow].congested;
-            let event = if is_silent { ClientEvent::Silent } else { ClientEvent::Heard };
+            let event = match self.flows[flow].presence() {
+                Presence::Present => ClientEvent::Heard,
+                Presence::InDoubt => ClientEvent::InDoubt,
+                Presence::Away => ClientEvent::Silent,
+            };
             self.post(host, Event::Client(id, event));
         }
     }

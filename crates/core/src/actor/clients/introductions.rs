@@ -6,17 +6,19 @@
 //! nothing, and none of its messages runs. What was broadcast meanwhile is kept for it, or dropped if it is
 //! refused.
 //!
-//! The game may also have missed that a client has gone away or come back. An introduction then tells it that.
+//! The game may also have missed a change of a client's presence. An introduction then tells it that.
 
 use decant_wire::Failure;
 use serde::{Deserialize, Serialize};
 
+use super::presence::Attendance;
 use super::session::Session;
 use super::sessions::Sessions;
 use crate::actor::image::runtime_state::RuntimeState;
 use crate::actor::image::state::{Culprit, State};
 use crate::actor::turns::run::Run;
 use crate::actor::turns::turn::Input;
+use crate::api::client::Presence;
 use crate::api::game::{Call, Output, Turn};
 use crate::ids::SessionId;
 use crate::mail::{News, Outgoing};
@@ -24,14 +26,16 @@ use crate::mail::{News, Outgoing};
 /// Where a session stands with the game. The first two are stored as an `Option` is, as they were up to format 11.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::actor) enum Acquaintance {
-    /// It is open, and the game knows whether its client is away.
+    /// It is open, and the game knows its client's presence.
     Known,
     /// A closed session stays for a while, so that a late copy of its join opens no new one.
     Closed(Box<Failure>),
     /// It is open, and the created actor has yet to admit it.
     Early,
-    /// It is open, and the game takes its client for present though it is away, or the other way round.
+    /// Only up to format 13: the game takes its client for present though it is away, or the other way round.
     Mistaken,
+    /// It is open, and this is the last that the game has heard of its client.
+    TakenFor(Presence),
 }
 
 impl Session {
@@ -39,33 +43,62 @@ impl Session {
         self.acquaintance == Acquaintance::Early
     }
 
-    pub(in crate::actor) fn is_known(&self) -> bool {
-        self.acquaintance == Acquaintance::Known
+    /// What the game takes its client for, if it knows of an open session.
+    pub(in crate::actor) fn belief(&self) -> Option<Presence> {
+        match self.acquaintance {
+            Acquaintance::Closed(_) | Acquaintance::Early => None,
+            Acquaintance::Known => Some(self.presence()),
+            Acquaintance::Mistaken if self.is_away() => Some(Presence::Present),
+            Acquaintance::Mistaken => Some(Presence::Away),
+            Acquaintance::TakenFor(belief) => Some(belief),
+        }
+    }
+
+    fn set_belief(&mut self, belief: Presence) {
+        let is_right = belief == self.presence();
+        self.acquaintance =
+            if is_right { Acquaintance::Known } else { Acquaintance::TakenFor(belief) };
+    }
+
+    pub(in crate::actor) fn is_mistaken(&self) -> bool {
+        self.belief().is_some_and(|it| it != self.presence())
+    }
+
+    /// The call that takes the game from its belief towards this presence. `on_away` and `on_back` alternate,
+    /// whatever doubts come between them.
+    fn call_towards(&self, session: SessionId, presence: Presence) -> Option<Call<'_>> {
+        let client = &self.client;
+        Some(match (self.belief().filter(|it| *it != presence)?, presence) {
+            (_, Presence::Away) => Call::Away { session, client },
+            (Presence::Away, _) => Call::Back { session, client },
+            (_, Presence::InDoubt) => Call::Doubt { session, client },
+            (_, Presence::Present) => Call::Heard { session, client },
+        })
+    }
+
+    /// The call for a change to this presence. A game that is mistaken gets an introduction instead.
+    pub(in crate::actor) fn news(&self, id: SessionId, presence: Presence) -> Option<Call<'_>> {
+        self.call_towards(id, presence).filter(|_| !self.is_mistaken())
     }
 
     /// The call that the game is owed, if there is one.
     pub(in crate::actor) fn introduction(&self, session: SessionId) -> Option<Call<'_>> {
-        let client = &self.client;
-        match self.acquaintance {
-            Acquaintance::Known | Acquaintance::Closed(_) => None,
-            Acquaintance::Early => Some(Call::Join { session, client }),
-            Acquaintance::Mistaken if self.away.is_some() => Some(Call::Away { session, client }),
-            Acquaintance::Mistaken => Some(Call::Back { session, client }),
-        }
+        let join = self.is_early().then_some(Call::Join { session, client: &self.client });
+        join.or_else(|| self.call_towards(session, self.presence()))
     }
 
-    /// Notes that its client has gone or come back. If the game had missed the last such change, it is right again.
-    pub(in crate::actor) fn set_away(&mut self, is_away: bool) {
-        self.away = is_away.then_some(0);
-        if self.acquaintance == Acquaintance::Mistaken {
-            self.acquaintance = Acquaintance::Known;
+    /// Applies a change of its client's presence. A game that was mistaken may be right again.
+    pub(in crate::actor) fn set_attendance(&mut self, attendance: Attendance) {
+        let (belief, was_mistaken) = (self.belief(), self.is_mistaken());
+        self.attendance = attendance;
+        if let Some(belief) = belief {
+            self.set_belief(if was_mistaken { belief } else { self.presence() });
         }
     }
 
     /// Notes that the game has had its join, and so takes its client for present.
     fn note_join(&mut self) {
-        self.acquaintance =
-            if self.away.is_some() { Acquaintance::Mistaken } else { Acquaintance::Known };
+        self.set_belief(Presence::Present);
     }
 }
 
@@ -78,9 +111,9 @@ impl Sessions {
         self.line_up_introductions();
     }
 
-    /// Notes that the game couldn't take the news of an absence or a return. The next sweep lines that up again.
-    pub(in crate::actor) fn note_missed_news(&mut self, id: SessionId) {
-        self.with(id, |session, _| session.acquaintance = Acquaintance::Mistaken);
+    /// Notes that the game couldn't take news of a client's presence, and keeps its `belief`. The next sweep lines that up again.
+    pub(in crate::actor) fn note_missed_news(&mut self, id: SessionId, belief: Presence) {
+        self.with(id, |session, _| session.set_belief(belief));
         self.to_introduce
             .iter()
             .position(|it| *it == id)
@@ -115,13 +148,15 @@ impl Sessions {
 
     /// Applies an introduction, however its turn has ended.
     pub(in crate::actor) fn introduce(&mut self, id: SessionId, out: &mut Vec<Outgoing>) {
-        self.with(id, |session, feed| match session.acquaintance {
-            Acquaintance::Early => {
+        self.with(id, |session, feed| match session.belief() {
+            None if session.is_early() => {
                 session.note_join();
                 session.tell(feed, News::Reattach, out);
             }
-            Acquaintance::Mistaken => session.acquaintance = Acquaintance::Known,
-            Acquaintance::Known | Acquaintance::Closed(_) => {}
+            None => {}
+            // It has had the return, and a doubt may follow.
+            Some(Presence::Away) if !session.is_away() => session.set_belief(Presence::Present),
+            Some(_) => session.set_belief(session.presence()),
         });
     }
 }

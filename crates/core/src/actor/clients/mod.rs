@@ -5,6 +5,7 @@ pub(super) mod feed;
 pub(super) mod introductions;
 pub(super) mod late_answers;
 pub(super) mod newest;
+pub(super) mod presence;
 pub(super) mod refusals;
 pub(super) mod retention;
 pub(super) mod rights;

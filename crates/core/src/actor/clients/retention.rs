@@ -287,7 +287,7 @@ impl Sessions {
             let answers = answered + it.deferred as usize * DEFERRED_ASK_BYTES;
             let own = it.unread.own_bytes() - answered;
             let in_feed = self.feed.bytes_from(it.unread.needs(&self.feed));
-            let holder = Some(it.holder.node).filter(|_| it.away.is_none());
+            let holder = Some(it.holder.node).filter(|_| !it.is_away());
             let is_late = holder.is_some_and(|it| setup.retention.late_holders.contains(&it));
             let arrears = it.arrears.count(own + in_feed, is_late);
             (answers.max(own + in_feed) > allowance).then(|| {

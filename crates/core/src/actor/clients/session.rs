@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
 use super::introductions::Acquaintance;
+use super::presence::Attendance;
 use super::retention::Arrears;
 use super::rights::Rights;
 use super::sending::Sending;
 use super::unread::Unread;
 use crate::actor::Setup;
 use crate::api::access::SubjectId;
+use crate::api::client::Presence;
 use crate::api::game::Client;
 use crate::api::tuning::actors::{DEFERRED_ASK_BYTES, LAST_FAILURES, TIME_TO_CONFIRM_MS};
 use crate::api::tuning::credit::LEAST_RATE;
@@ -46,20 +48,19 @@ pub(in crate::actor) struct Session {
     /// How many of its asks a later turn is to answer.
     pub(in crate::actor) deferred: u32,
     pub(in crate::actor) acquaintance: Acquaintance,
-    /// For how many milliseconds the client has been away. This is logged, so a recovery keeps it. It is
-    /// the sum of the sweeps' periods, which unlike a time stays right when the actor moves or the clock jumps.
-    pub(in crate::actor) away: Option<u64>,
-    /// Whether an [`Input::Away`](crate::actor::turns::turn::Input::Away) is in the mailbox, or the leave of a channel that has ended.
+    /// This is logged, so a recovery keeps it.
+    pub(in crate::actor) attendance: Attendance,
+    /// The last news of its client that was put into the mailbox.
     #[serde(skip)]
-    pub(in crate::actor) going_away: bool,
-    /// Whether its holder has lost the connection in a handover, is gone after a drain, or hasn't attached after a
-    /// move. The client counts as away once all members have been asked for it.
+    pub(in crate::actor) last_announced: Presence,
+    /// Whether its holder has lost or passed on the connection, or is gone after a drain. The client counts as away
+    /// once all members have said that they lack it.
     #[serde(skip)]
     pub(in crate::actor) is_deserted: bool,
     /// Whether it is closed, and its holder has said that it won't repeat the join.
     #[serde(skip)]
     is_released: bool,
-    /// The same sum since its gateway was last heard of.
+    /// The sum of the sweeps' periods since its gateway was last heard of.
     pub(in crate::actor) silent_ms: u64,
     #[serde(skip)]
     pub(in crate::actor) contact: Contact,
@@ -87,7 +88,7 @@ pub(in crate::actor) enum Contact {
     Awaited {
         sweeps: u32,
     },
-    /// It has had the time to, so the memory that is kept for it counts.
+    /// It has had the time to, or has long been silent. So its client is in doubt, and the memory that is kept for it counts.
     Missed,
 }
 
@@ -128,8 +129,8 @@ impl Session {
             deferred: 0,
             queued: 0,
             acquaintance: Acquaintance::Known,
-            away: None,
-            going_away: false,
+            attendance: Attendance::Present,
+            last_announced: Presence::Present,
             is_deserted: false,
             is_released: false,
             silent_ms: 0,
@@ -176,7 +177,7 @@ impl Session {
 
     /// Whether a new broadcast should be sent to its gateway at once.
     pub(in crate::actor) fn is_listening(&self) -> bool {
-        self.unread.is_subscribed() && self.away.is_none()
+        self.unread.is_subscribed() && !self.is_away()
     }
 
     /// The last of the client's messages that ran or is in the mailbox.
@@ -219,7 +220,7 @@ impl Session {
             return;
         }
         self.contact = Contact::Awaited { sweeps: sweeps + 1 };
-        if self.is_open() && self.away.is_none() {
+        if self.is_open() && !self.is_away() {
             self.tell(feed, News::Reattach, out);
         }
     }
@@ -312,7 +313,7 @@ impl Session {
         out: &mut Vec<Outgoing>,
     ) {
         self.unread.push_newest(feed, key, message.clone());
-        if self.away.is_none() && self.spend(feed, message_weight(&message), out) {
+        if !self.is_away() && self.spend(feed, message_weight(&message), out) {
             self.tell(feed, News::Deliver(Delivery::Push(message)), out);
         }
     }
@@ -400,7 +401,8 @@ impl Session {
         if self.is_early() {
             self.abandon(feed, why, out);
         } else if self.is_open() {
-            (self.acquaintance, self.away) = (Acquaintance::Closed(Box::new(why)), None);
+            self.acquaintance = Acquaintance::Closed(Box::new(why));
+            self.attendance = Attendance::Present;
             self.unread.unsubscribe(feed);
             self.tell_if_closed(feed, out);
         }

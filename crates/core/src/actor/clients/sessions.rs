@@ -6,6 +6,7 @@ use decant_wire::{Address, Code, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
+use super::presence::Attendance;
 use super::retention::Meter;
 use super::rights::revoked;
 use super::session::{Contact, Session};
@@ -186,49 +187,6 @@ impl Sessions {
         own + self.feed.newest.owed_bytes()
     }
 
-    /// The open sessions that don't count as away, with their holders.
-    pub(in crate::actor) fn present(&self) -> impl Iterator<Item = (SessionId, NodeId)> {
-        let present = self.all.iter().filter(|(_, it)| it.is_open() && it.away.is_none());
-        present.map(|(id, it)| (*id, it.holder.node))
-    }
-
-    /// Those of them whose holders have died, or have lost them in a handover.
-    pub(in crate::actor) fn orphaned(&self, setup: &Setup) -> impl Iterator<Item = SessionId> {
-        let is_orphan = |(id, holder): &(SessionId, NodeId)| {
-            setup.dead.contains(holder) || self.all[id].is_deserted
-        };
-        self.present().filter(is_orphan).map(|(id, _)| id)
-    }
-
-    /// Marks those as deserted whose holders are gone without a crash, or have missed their time to attach.
-    /// Returns whether there are new ones.
-    pub(in crate::actor) fn note_desertions(&mut self, setup: &Setup, knows_holders: bool) -> bool {
-        let present = self.all.values_mut().filter(|it| it.is_open() && it.away.is_none());
-        let mut has_found = false;
-        for session in present.filter(|it| !setup.crashed.contains(&it.holder.node)) {
-            let is_overdue = session.contact == Contact::Missed
-                && session.silent_ms > setup.ms_of(setup.sweeps_to_attach)
-                && !setup.callers.contains(&session.holder.node);
-            if is_overdue || is_holder_gone(session, setup, knows_holders) {
-                has_found |= !std::mem::replace(&mut session.is_deserted, true);
-            }
-        }
-        has_found
-    }
-
-    /// Returns the turns of the orphaned sessions.
-    pub(in crate::actor) fn call_the_roll(&mut self, setup: &Setup) -> Vec<Input> {
-        let orphaned = Vec::from_iter(self.orphaned(setup));
-        orphaned.iter().for_each(|id| self.with(*id, |session, _| session.going_away = true));
-        orphaned.into_iter().map(Input::Away).collect()
-    }
-
-    /// Counts one more sweep for the sessions that are away. Returns whether there are any.
-    pub(in crate::actor) fn age_absent(&mut self, sweep_ms: u16) -> bool {
-        let absent = self.all.values_mut().filter_map(|session| session.away.as_mut());
-        absent.map(|ms| *ms += u64::from(sweep_ms)).count() > 0
-    }
-
     /// Asks the holders that may have missed all of a closed session whether they still repeat its join.
     pub(in crate::actor) fn ask_for_releases(
         &self,
@@ -241,16 +199,14 @@ impl Sessions {
         }
     }
 
-    /// Forgets sessions that were closed long ago. Returns the turns of those that have dropped out,
-    /// expired or been revoked.
+    /// Forgets sessions that were closed long ago, and asks silent holders for the open ones. Returns the turns of
+    /// those that have expired or been revoked.
     ///
-    /// If the node `knows_holders`, one that it doesn't list has died, perhaps before it started.
-    /// While the actor `awaits_holders`, nobody has dropped out. One that is `joining` isn't forgotten,
-    /// or that join would be admitted again.
+    /// One that is `joining` isn't forgotten, or that join would be admitted again.
     pub(in crate::actor) fn sweep(
         &mut self,
         setup: &Setup,
-        (knows_holders, awaits_holders): (bool, bool),
+        me: &Address,
         joining: &BTreeSet<SessionId>,
         out: &mut Vec<Outgoing>,
     ) -> Vec<Input> {
@@ -269,18 +225,21 @@ impl Sessions {
                     || joining.contains(&id)
                     || session.awaits_release(setup);
             }
-            let is_silent = silent > patience / 2 && !setup.callers.contains(&session.holder.node);
-            let dropped_out = is_holder_gone(session, setup, knows_holders)
-                || session.is_deserted
-                || (session.contact == Contact::Attached && is_silent);
+            if session.contact == Contact::Attached && silent > patience / 2 {
+                session.contact = Contact::Missed;
+            }
+            let is_overdue = |ms| ms > patience + setup.mail_lag_ms;
             if session.is_revoked(setup) {
                 inputs.push(Input::Leave { session: id, why: revoked() });
-            } else if session.away.is_some_and(|ms| ms > patience + setup.mail_lag_ms) {
+            } else if matches!(session.attendance, Attendance::Away(ms) if is_overdue(ms)) {
                 session.silent_ms = 0;
                 inputs.push(Input::Leave { session: id, why: expired() });
-            } else if session.away.is_none() && dropped_out && !awaits_holders {
-                session.going_away = true;
-                inputs.push(Input::Away(id));
+            } else if session.contact == Contact::Missed
+                && !session.is_away()
+                && !session.is_deserted
+            {
+                let question = News::Missed(setup.key.id_of(me), session.holder.epoch);
+                session.tell(&self.feed, question, out);
             }
             true
         });
@@ -289,12 +248,6 @@ impl Sessions {
         }
         inputs
     }
-}
-
-fn is_holder_gone(session: &Session, setup: &Setup, knows_holders: bool) -> bool {
-    let (holder, is_awaited) =
-        (&session.holder.node, matches!(session.contact, Contact::Awaited { .. }));
-    setup.dead.contains(holder) || (is_awaited && knows_holders && !setup.members.contains(holder))
 }
 
 pub(crate) fn expired() -> Failure {

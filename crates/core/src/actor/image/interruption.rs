@@ -10,6 +10,7 @@ use decant_wire::Binding;
 
 use super::runtime_state::RuntimeState;
 use crate::actor::Actor;
+use crate::actor::clients::presence::Attendance;
 use crate::actor::turns::run::Run;
 use crate::actor::turns::turn::{Entry, Input};
 use crate::api::errors::went_back;
@@ -46,7 +47,9 @@ impl RuntimeState {
         (self.is_interrupted, self.runs_ahead) = (true, false);
         for session in self.sessions.all.values_mut() {
             session.binding = VOID;
-            session.away = session.is_open().then_some(AWAY_FOR_GOOD);
+            if session.is_open() {
+                session.attendance = Attendance::Away(AWAY_FOR_GOOD);
+            }
         }
     }
 

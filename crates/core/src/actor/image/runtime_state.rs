@@ -12,6 +12,7 @@ use decant_wire::{Address, Binding, Code, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::actor::Setup;
+use crate::actor::clients::presence::Attendance;
 use crate::actor::clients::refusals::Refusals;
 use crate::actor::clients::rights::{Rights, withdrawn};
 use crate::actor::clients::session::{Contact, Session};
@@ -339,14 +340,17 @@ impl RuntimeState {
                 self.forget_asks_of(session);
             }
             Input::Away(session) => sessions.with(session, |it, feed| {
-                it.set_away(true);
+                it.set_attendance(Attendance::Away(0));
                 it.tell(feed, News::DisconnectNotice(it.holder.epoch), out);
             }),
             Input::Back(session) => sessions.with(session, |it, feed| {
-                it.set_away(false);
+                it.set_attendance(Attendance::Present);
                 // This shows the gateway whether it missed a broadcast since it attached.
                 it.tell(feed, News::Ack, out);
             }),
+            Input::Doubt(session) => {
+                sessions.with(session, |it, _| it.set_attendance(Attendance::InDoubt));
+            }
             Input::Introduce(session) => sessions.introduce(session, out),
             Input::Letter(ref letter) => {
                 let (letters, mut post) = self.post(sink.key, out);

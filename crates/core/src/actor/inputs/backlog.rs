@@ -45,7 +45,7 @@ impl Actor {
                 return (self.runtime.letters.taken(id) < seq).then(WallTime::default);
             }
         };
-        (it.is_open() && it.away.is_none() && it.taken() < seq).then_some(it.ran_at)
+        (it.is_open() && !it.is_away() && it.taken() < seq).then_some(it.ran_at)
     }
 
     pub(crate) fn call_back_writer(

@@ -19,6 +19,7 @@ use crate::actor::turns::group::Group;
 use crate::actor::turns::run::Run;
 use crate::actor::turns::turn::{Entry, Input};
 use crate::actor::{Actor, Report, Setup};
+use crate::api::client::Presence;
 use crate::api::errors::{Halt, went_back};
 use crate::api::tuning::credit::{PLAYER_WINDOW_BYTES, RESENDS_PER_VISIT};
 use crate::encoding::encode_into;
@@ -79,6 +80,7 @@ impl Inputs {
             | Input::Send { session, .. }
             | Input::Leave { session, .. }
             | Input::Away(session)
+            | Input::Doubt(session)
             | Input::Back(session) => session == id,
             _ => false,
         };
@@ -107,7 +109,7 @@ impl Inputs {
 }
 
 fn is_news(input: &Input) -> bool {
-    matches!(input, Input::Away(_) | Input::Back(_))
+    matches!(input, Input::Away(_) | Input::Doubt(_) | Input::Back(_))
 }
 
 impl Mailbox {
@@ -163,6 +165,7 @@ impl Mailbox {
         let origin = match input {
             Input::Leave { session, .. }
             | Input::Away(session)
+            | Input::Doubt(session)
             | Input::Back(session)
             | Input::Introduce(session) => Some(Origin::Session(session)),
             _ => input.origin(),
@@ -198,6 +201,7 @@ impl Mailbox {
             let (Input::Send { session, .. }
             | Input::Leave { session, .. }
             | Input::Away(session)
+            | Input::Doubt(session)
             | Input::Back(session)) = input
             else {
                 return Some(input);
@@ -211,7 +215,7 @@ impl Mailbox {
         }
     }
 
-    /// Whether a client's absence, return or leave is ready to run.
+    /// Whether a client's leave, or news of its presence, is ready to run.
     pub(in crate::actor) fn has_news_or_leaves(&self) -> bool {
         [&self.from_clients, &self.from_within].iter().any(|it| it.news + it.leaves > 0)
     }
@@ -250,7 +254,9 @@ impl Mailbox {
         }
         for input in inputs {
             match input {
-                Input::Away(id) | Input::Back(id) => self.from_clients.push_news(id, input),
+                Input::Away(id) | Input::Doubt(id) | Input::Back(id) => {
+                    self.from_clients.push_news(id, input)
+                }
                 _ => self.from_clients.push_back(input),
             }
         }
@@ -365,9 +371,10 @@ impl Actor {
             self.runtime.sessions.go_on_after_confirmation(id, setup, report);
         }
         let (tuning, queue) = (&setup.tuning, &mut self.mailbox.from_clients);
-        let sessions = &mut self.runtime.sessions;
+        let (watches_presence, sessions) =
+            (self.runtime.watches_presence, &mut self.runtime.sessions);
         match mail {
-            SessionMail::Attach { epoch, delivered, wanted, window, bearer, expiry, view, .. } => {
+            SessionMail::Attach { epoch, delivered, wanted, is_in_doubt, window, bearer, expiry, view, .. } => {
                 let by = Holder { node: via, epoch };
                 sessions.with(id, |session, feed| {
                     if epoch >= session.holder.epoch {
@@ -376,7 +383,12 @@ impl Actor {
                     }
                 });
                 let attachment = Attachment { by, delivered, wanted, window: window as usize };
-                self.attach(setup, id, (attachment, bearer), report);
+                let presence = match wanted {
+                    Wanted::Nothing => Presence::Away,
+                    _ if is_in_doubt => Presence::InDoubt,
+                    _ => Presence::Present,
+                };
+                self.attach(setup, id, (attachment, bearer, presence), report);
                 self.attach_view(setup, (id, epoch), view, &mut report.outputs);
             }
             SessionMail::Watching(epoch, watching) => self.hear_of_view((id, epoch), watching),
@@ -427,17 +439,16 @@ impl Actor {
                         if std::mem::replace(&mut session.holder, by) != by {
                             encode_into(&mut report.entries, &Entry::Holder(id, by));
                         }
-                        if matches!(mail, SessionMail::MayBeAway(_)) {
-                            report.doubts_a_holder |=
-                                !std::mem::replace(&mut session.is_deserted, true);
-                        } else {
-                            // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
-                            session.going_away = true;
-                            queue.push_news(id, Input::Away(id));
+                        if matches!(mail, SessionMail::Away(_)) {
+                            session.announce(id, Presence::Away).for_each(|it| queue.push_news(id, it));
+                        } else if !std::mem::replace(&mut session.is_deserted, true) {
+                            report.doubts_a_holder = true;
+                            let doubt = watches_presence.then(|| session.doubt(id)).flatten();
+                            doubt.into_iter().for_each(|it| queue.push_news(id, it));
                         }
                     }
                     // Otherwise the turn says so.
-                    if is_outdated || session.away.is_some() {
+                    if is_outdated || session.is_away() {
                         report.outputs.push(Outgoing::news(
                             via,
                             session.receipt(feed),
@@ -451,8 +462,6 @@ impl Actor {
                 let is_outdated =
                     matches!(mail, SessionMail::Dismiss { epoch, .. } if epoch < session.holder.epoch);
                 if session.is_open() && !is_outdated {
-                    // Its leave waits in a hold, which must not wait for it in turn.
-                    session.going_away |= matches!(mail, SessionMail::Dismiss { .. });
                     let why = match mail {
                         SessionMail::Dismiss { is_denied: true, .. } => shut_out(),
                         _ => Failure::new(Code::Left, "the client left"),
@@ -464,7 +473,6 @@ impl Actor {
             }),
             SessionMail::Halted(epoch) => sessions.with(id, |session, feed| {
                 if session.is_open() && epoch >= session.holder.epoch {
-                    session.going_away = true;
                     let why = Failure::new(
                         Code::Halted,
                         "the channel was closed while its actor was halted",
@@ -484,7 +492,7 @@ impl Actor {
         &mut self,
         setup: &Setup,
         id: SessionId,
-        (mut attachment, bearer): (Attachment, Arc<Bearer>),
+        (mut attachment, bearer, presence): (Attachment, Arc<Bearer>, Presence),
         report: &mut Report,
     ) {
         let (by, watches_presence) = (attachment.by, self.runtime.watches_presence);
@@ -510,13 +518,9 @@ impl Actor {
             if by != before && session.is_open() {
                 encode_into(&mut report.entries, &Entry::Holder(id, by));
             }
-            if attachment.wanted == Wanted::Nothing {
-                // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
-                session.going_away = true;
-                self.mailbox.from_clients.push_news(id, Input::Away(id));
-            } else if std::mem::take(&mut session.going_away) || session.away.is_some() {
-                self.mailbox.from_clients.push_news(id, Input::Back(id));
-            }
+            session
+                .announce(id, presence)
+                .for_each(|it| self.mailbox.from_clients.push_news(id, it));
         });
     }
 
@@ -572,7 +576,7 @@ impl Actor {
                     return why.is_none();
                 };
                 // News that is still behind this join came after it, from the node that the client had left.
-                if session.going_away && holder.epoch > session.holder.epoch {
+                if session.last_announced == Presence::Away && holder.epoch > session.holder.epoch {
                     self.mailbox.from_clients.withdraw_absence(id);
                 }
                 self.runtime.sessions.hear(id, 0);
@@ -584,7 +588,7 @@ impl Actor {
                 };
                 let (claims, mark) = (client.claims.clone(), setup.key.mark_of(&client.claims));
                 let bearer = Arc::new(Bearer { claims, mark, key: key.clone() });
-                self.attach(setup, id, (attachment, bearer), report);
+                self.attach(setup, id, (attachment, bearer, Presence::Present), report);
                 false
             }
             Input::Send { session, seq, .. } => {
@@ -597,8 +601,13 @@ impl Actor {
                 found.is_some_and(|it| it.unread.bytes(feed) > 0 || it.deferred > 0)
             }
             Input::Leave { session, .. } => open(session).is_some(),
-            Input::Away(session) => open(session).is_some_and(|it| it.away.is_none()),
-            Input::Back(session) => open(session).is_some_and(|it| it.away.is_some()),
+            Input::Away(session) => open(session).is_some_and(|it| !it.is_away()),
+            Input::Doubt(session) => {
+                open(session).is_some_and(|it| it.presence() == Presence::Present)
+            }
+            Input::Back(session) => {
+                open(session).is_some_and(|it| it.presence() != Presence::Present)
+            }
             Input::EffectDone { effect, .. } => self.runtime.effects.contains_key(&effect),
             Input::CloseStream(receiver) => self.runtime.letters.can_close(receiver),
             Input::Retry(_) | Input::GiveUp(_) | Input::Discard(_) => true,

@@ -130,7 +130,15 @@ impl RuntimeState {
         {
             return self.sessions.abandon(session, why, sink.out);
         }
+        let news_of = match input {
+            Input::Away(id) | Input::Back(id) | Input::Doubt(id) | Input::Introduce(id) => Some(id),
+            _ => None,
+        };
+        let belief = news_of.and_then(|id| Some((id, self.sessions.get(id)?.belief()?)));
         self.consume(&input, sink);
+        if let Some((id, belief)) = belief.filter(|_| waits_for_room(&why)) {
+            self.sessions.note_missed_news(id, belief);
+        }
         if let Input::Timer(id) = input
             && let Some(Repeat::Skipping { failed, .. }) =
                 self.timers.get_mut(&id).map(|timer| &mut timer.repeat)
@@ -159,12 +167,7 @@ impl RuntimeState {
             }
             (_, Some(unrun)) if goes_back(&unrun) => self.send_back(unrun, why, sink),
             (_, Some(unrun)) => self.parking.add(unrun, originator, why, self.time),
-            (Input::Away(id) | Input::Back(id) | Input::Introduce(id), _)
-                if waits_for_room(&why) =>
-            {
-                self.sessions.note_missed_news(id);
-            }
-            // A later `on_away` or `on_back` says all that a late one would.
+            // Later news of a client's presence says all that late news would.
             (_, None) => {}
         }
     }

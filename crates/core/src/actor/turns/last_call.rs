@@ -1,12 +1,11 @@
 //! All that waits for room runs before its actor ends, whatever its receivers' backlogs.
 //!
-//! That is the parked inputs with such a reason, and the absences and returns that the game has missed. A turn that
+//! That is the parked inputs with such a reason, and the news of clients' presence that the game has missed. A turn that
 //! would end the actor ahead of one is undone, and runs again after this *last call*. So does a deletion wait for it.
 
 use super::run::Run;
 use super::turn::Input;
 use crate::actor::Actor;
-use crate::actor::clients::introductions::Acquaintance;
 use crate::actor::image::runtime_state::RuntimeState;
 use crate::actor::inputs::parking::Unrun;
 use crate::api::game::Output;
@@ -29,7 +28,7 @@ impl RuntimeState {
 
     fn first_mistaken(&self) -> Option<SessionId> {
         let mut all = self.sessions.all.iter();
-        all.find(|(_, it)| it.acquaintance == Acquaintance::Mistaken).map(|(id, _)| *id)
+        all.find(|(_, it)| it.is_mistaken()).map(|(id, _)| *id)
     }
 
     /// A repeating timer's firings share one place, and missed news has none. So any other may have come first.

@@ -13,6 +13,7 @@ use crate::actor::clients::views::Author;
 use crate::actor::image::runtime_state::RuntimeState;
 use crate::actor::inputs::parking::Unrun;
 use crate::api::actors::ParkedAction;
+use crate::api::client::Presence;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::observed::Trace;
 use crate::api::orders::Order;
@@ -49,6 +50,7 @@ pub(crate) enum Input {
     /// The client has dropped out. Its time to come back starts now, and not when its gateway was last
     /// heard of: that of an idle session speaks only three times in a timeout.
     Away(SessionId),
+    /// A client that was away or in doubt is there.
     Back(SessionId),
     Letter(Letter),
     Timer(TimerId),
@@ -76,8 +78,10 @@ pub(crate) enum Input {
     LastTurn,
     /// An operator has given the actor its state. No handler runs.
     Import,
-    /// The game gets the join, the absence or the return that it is [owed](crate::actor::clients::introductions).
+    /// The game gets the join or the news of presence that it is [owed](crate::actor::clients::introductions).
     Introduce(SessionId),
+    /// It isn't known whether the client is still there.
+    Doubt(SessionId),
 }
 
 impl Input {
@@ -265,8 +269,7 @@ impl RuntimeState {
     /// What the game sees of an input, if anything.
     pub(in crate::actor) fn call_for<'a>(&'a self, input: &'a Input) -> Option<Call<'a>> {
         let client = |session| self.sessions.get(session).map(|it| &it.client);
-        let known =
-            |session| self.sessions.get(session).filter(|it| it.is_known()).map(|it| &it.client);
+        let news = |session, presence| self.sessions.get(session)?.news(session, presence);
         Some(match *input {
             Input::Join { session, ref client, .. } => Call::Join { session, client },
             Input::Send { session, ask, ref message, .. } => {
@@ -277,8 +280,9 @@ impl RuntimeState {
                     self.sessions.get(session).filter(|it| it.is_open() && !it.is_early())?;
                 Call::Leave { session, client: &open.client, why }
             }
-            Input::Away(session) => Call::Away { session, client: known(session)? },
-            Input::Back(session) => Call::Back { session, client: known(session)? },
+            Input::Away(session) => news(session, Presence::Away)?,
+            Input::Back(session) => news(session, Presence::Present)?,
+            Input::Doubt(session) => news(session, Presence::InDoubt)?,
             Input::Introduce(session) => self.sessions.get(session)?.introduction(session)?,
             Input::Timer(id) => tell(Sender::Timer(id), &self.timers.get(&id)?.message),
             Input::EffectDone { effect, ref result, .. } => {
@@ -317,6 +321,7 @@ impl RuntimeState {
             | Input::Leave { session, .. }
             | Input::Introduce(session)
             | Input::Away(session)
+            | Input::Doubt(session)
             | Input::Back(session) => self.sessions.get(*session).map(|it| &it.client),
             _ => None,
         };

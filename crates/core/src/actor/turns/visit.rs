@@ -12,7 +12,7 @@ use super::run::Run;
 use super::turn::{Entry, Input};
 use crate::actor::clients::sessions::Sessions;
 use crate::actor::image::state::GameRunner;
-use crate::actor::{Actor, Draft, Hold, LetterRoom, Retained, Setup, Shed, UnsavedTurns};
+use crate::actor::{Actor, Draft, Hold, Inquiry, LetterRoom, Retained, Setup, Shed, UnsavedTurns};
 use crate::api::access::SubjectId;
 use crate::api::actors::{OrderedRemedy, Remedy};
 use crate::api::errors::{DataError, Halt};
@@ -58,8 +58,7 @@ pub(crate) struct Visit {
     pub(crate) slice: Duration,
     /// How many bytes of entries its [interims](super::interim) may have in all.
     pub(crate) interim_bytes: usize,
-    /// Whether it has only just arrived or gone on, so that its sessions' holders may be out of date.
-    pub(crate) awaits_holders: bool,
+    pub(crate) inquiry: Inquiry,
     pub(crate) chores: Chores,
     pub(crate) remedy: Option<Arc<OrderedRemedy>>,
 }
@@ -110,10 +109,10 @@ pub(crate) struct Chores {
     pub(crate) shed: Option<Shed>,
     /// Age sessions and streams.
     pub(crate) sweep: bool,
-    /// For the sweep: whether the node's view is as new as the shard's arrival, and so lists each live
+    /// For the sweep: whether the node's view is current and as new as the shard's arrival, and so lists each live
     /// holder that came with the image.
     pub(crate) knows_holders: bool,
-    /// Only look for sessions whose holders have died, as a sweep would.
+    /// Only look for clients that are away or in doubt, as a sweep would.
     pub(crate) roll_call: bool,
     /// Free the instance if it is quick to load, and close the streams if nothing else keeps the
     /// actor awake.
@@ -405,20 +404,15 @@ impl Visit {
         if has_slept_enough || (self.sweeps_slept > 0 && !setup.keeps_closed_streams) {
             actor.runtime.letters.age_closed(setup, self.sweeps_slept, time);
         }
-        if (chores.roll_call || chores.sweep) && !self.awaits_holders {
-            run.report.doubts_a_holder |=
-                actor.runtime.sessions.note_desertions(run.runner.setup, chores.knows_holders);
-        }
-        self.awaits_holders |= run.report.doubts_a_holder;
-        if chores.roll_call && !self.awaits_holders && actor.halt().is_none() {
-            actor.mailbox.take_findings(actor.runtime.sessions.call_the_roll(setup));
-        }
         if chores.sweep && actor.halt().is_none() {
-            actor.sweep(run, chores, self.awaits_holders);
+            actor.sweep(run, chores);
         } else if (actor.runtime.sessions.is_due_a_look() || chores.shed.is_some())
             && actor.halt().is_none()
         {
             actor.shed_slow_clients(run, chores.shed);
+        }
+        if (chores.roll_call || chores.sweep) && actor.halt().is_none() {
+            actor.call_the_roll(run, chores.knows_holders, self.inquiry);
         }
         if chores.call_back {
             actor.runtime.sessions.call_back(None, setup, run.report);
@@ -501,7 +495,18 @@ impl Actor {
         self.runtime.encode()
     }
 
-    fn sweep(&mut self, run: &mut Run, chores: Chores, awaits_holders: bool) {
+    fn call_the_roll(&mut self, run: &mut Run, knows_holders: bool, mut inquiry: Inquiry) {
+        let (setup, sessions) = (run.runner.setup, &mut self.runtime.sessions);
+        if !inquiry.awaits_holders {
+            run.report.doubts_a_holder |= sessions.note_desertions(setup, knows_holders);
+        }
+        inquiry.awaits_members |= run.report.doubts_a_holder;
+        let watches_presence = self.runtime.watches_presence;
+        let findings = sessions.call_the_roll(setup, (knows_holders, inquiry), watches_presence);
+        self.mailbox.take_findings(findings);
+    }
+
+    fn sweep(&mut self, run: &mut Run, chores: Chores) {
         let (setup, report) = (run.runner.setup, &mut *run.report);
         if self.runtime.sessions.age_absent(setup.sweep_ms) {
             encode_into(&mut report.entries, &Entry::Aged(setup.sweep_ms));
@@ -510,7 +515,7 @@ impl Actor {
         self.runtime.sessions.ask_for_releases(setup, &self.runtime.address, &mut report.outputs);
         let inputs = self.runtime.sessions.sweep(
             setup,
-            (chores.knows_holders, awaits_holders),
+            &self.runtime.address,
             &joining,
             &mut report.outputs,
         );

@@ -89,7 +89,13 @@ fn hear(it: &mut Cramped, ack: u64, news: News) {
 }
 
 fn attached(it: &Cramped) -> News {
-    News::Attached { epoch: it.connection().epoch, taken: 0, forgotten: 0, watches_presence: true }
+    News::Attached {
+        epoch: it.connection().epoch,
+        taken: 0,
+        made: None,
+        forgotten: 0,
+        watches_presence: true,
+    }
 }
 
 /// The join has made this connection the holder of an earlier channel's session.

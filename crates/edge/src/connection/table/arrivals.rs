@@ -23,10 +23,7 @@ impl Table {
             self.arrival_looks.pop_front();
             let has_late_packets = self.has_late_packets(id, now);
             let Some(connection) = find(&mut self.slots, id) else { continue };
-            if pings_left > 0
-                && connection.stage == Stage::Live
-                && connection.undelivered_bytes() > 0
-                && !crate::kernel::knows_round_trip(&connection.socket).unwrap_or(true)
+            if pings_left > 0 && connection.stage == Stage::Live && connection.is_unheard_arrival()
             {
                 // Its acknowledgement may be waiting, and more would only lengthen that queue.
                 if !has_late_packets {

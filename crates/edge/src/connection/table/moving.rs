@@ -9,7 +9,7 @@ use decant_core::ids::ConnectionId;
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 
-use super::presence::{Presence, Silence};
+use super::presence::{Silence, Watch};
 use super::{Table, find, index};
 use crate::{
     EdgeEvent,
@@ -160,7 +160,7 @@ impl Table {
                 tag,
             );
             connection.unread = Unread::Bytes;
-            connection.presence = Presence::restore(silence);
+            connection.presence = Watch::restore(silence);
             connection.pings_between = connection.stream.websocket.unanswered_pings;
             self.fill(id, connection, Instant::now())
         });

@@ -2,15 +2,16 @@
 //!
 //! A watched connection that has been quiet for a step gets WebSocket's own ping, which every client
 //! answers unasked. So a client that keeps sending costs no packet. The kernel hears a client whatever
-//! this thread does, so a silence counts from the last byte that came. Only what keeps the client from
-//! answering puts it off: a ping that went out late or waits behind a download, input that is left
-//! unread, and packets that a [move](super::passages) holds up.
+//! this thread does, so a silence counts from the last byte that came. It is always reported in time,
+//! but only as a doubt while something may keep the client from answering: a ping that went out late or waits
+//! behind a download, input that is left unread, and packets that a [move](super::passages) holds up.
 //!
-//! A proxy can hide a download, and a ping behind it. So a watched connection also has pings between its output.
+//! A proxy can hide a download, and a ping behind it. So a watched connection also has pings between its output,
+//! and is in doubt for as long as a narrow line would need to bring the next of them.
 
 use std::time::{Duration, Instant};
 
-use decant_core::ids::ConnectionId;
+use decant_core::{api::client::Presence, ids::ConnectionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Stage, Table, find, room::Permit};
@@ -20,7 +21,7 @@ use crate::{EdgeEvent, Kind, connection::Connection};
 const STEPS_TO_SILENCE: u32 = 4;
 /// In at least this many of them nothing kept its client from answering.
 const STEPS_TO_ANSWER: u32 = 2;
-/// The least output between two pings.
+/// The least output between two pings. A narrow line takes that in the other steps, which is 4 KB a second by default.
 const BYTES_PER_PING: usize = 8 << 10;
 /// One message has at most so many, and beyond as many unanswered ones each gap is twice the last. Node's `ws`
 /// hangs up at 60.
@@ -30,9 +31,9 @@ const DENSE_PINGS: u8 = 32;
 const BUSY_UPLOAD_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Default, Clone, Copy)]
-pub(in crate::connection) struct Presence {
+pub(in crate::connection) struct Watch {
     is_watched: bool,
-    is_silent: bool,
+    reported: Presence,
     /// Whether it is in the queue for a look.
     awaits_look: bool,
     /// A connection has this while it is watched, and after a move until it sends anything.
@@ -59,10 +60,14 @@ impl Quiet {
 
     /// When it is pinged, or else reported.
     fn due(&self, step: Duration) -> Instant {
-        if !self.is_pinged {
-            return self.since + step;
-        }
-        (self.since + step * STEPS_TO_SILENCE).max(self.free_since + step * STEPS_TO_ANSWER)
+        self.since + step * if self.is_pinged { STEPS_TO_SILENCE } else { 1 }
+    }
+
+    /// When its client has had the time to answer a ping that comes after so much output.
+    fn answer_due(&self, step: Duration, bytes: usize) -> Instant {
+        let steps =
+            bytes as f64 / BYTES_PER_PING as f64 * f64::from(STEPS_TO_SILENCE - STEPS_TO_ANSWER);
+        self.free_since.max(self.since + step.mul_f64(steps)) + step * STEPS_TO_ANSWER
     }
 }
 
@@ -74,11 +79,11 @@ pub(super) struct Silence {
     is_pinged: bool,
 }
 
-impl Presence {
-    /// Notes that something came, and returns whether that ends a silence.
+impl Watch {
+    /// Notes that something came, and returns whether that ends a silence or a doubt.
     pub(super) fn hear(&mut self) -> bool {
         self.begin_anew();
-        std::mem::take(&mut self.is_silent)
+        std::mem::take(&mut self.reported) != Presence::Present
     }
 
     /// What is read may include a pong that the kernel has yet to announce, and now never will.
@@ -128,6 +133,7 @@ impl Connection {
             || presence.uploaded_bytes > BUSY_UPLOAD_BYTES;
         if !may_ping || !presence.is_watched || uploads || kind == Kind::Http || payload.is_empty()
         {
+            websocket.bytes_since_ping += if may_ping { payload.len() } else { 0 };
             return websocket.send(kind, payload);
         }
         // Growing fragment by fragment would leave up to half of the buffer unused.
@@ -143,6 +149,7 @@ impl Connection {
                 self.pings_between = self.pings_between.saturating_add(1);
                 websocket.ping();
             }
+            websocket.bytes_since_ping += part.len();
             websocket.send_fragment(kind, payload, part);
         }
     }
@@ -160,6 +167,18 @@ impl Connection {
         None
     }
 
+    /// Whether it has moved here, and TCP has yet to get anything across. That waits for seconds before it tries again.
+    #[cfg(linux)]
+    pub(super) fn is_unheard_arrival(&self) -> bool {
+        !crate::kernel::knows_round_trip(&self.socket).unwrap_or(true)
+            && self.undelivered_bytes() > 0
+    }
+
+    #[cfg(not(linux))]
+    fn is_unheard_arrival(&self) -> bool {
+        false
+    }
+
     pub(super) fn quiet_for(&self) -> Duration {
         let last = self.last_input().filter(|_| !self.is_kept_from_answering());
         last.map_or(Duration::ZERO, |it| it.elapsed())
@@ -174,11 +193,11 @@ impl Connection {
 }
 
 impl Table {
-    pub(crate) fn watch(&mut self, id: ConnectionId, is_silent: bool) {
+    pub(crate) fn watch(&mut self, id: ConnectionId, known: Presence) {
         let (step, now) = (self.step(), Instant::now());
         let Some(connection) = find(&mut self.slots, id) else { return };
         let presence = &mut connection.presence;
-        (presence.is_watched, presence.is_silent) = (true, is_silent);
+        (presence.is_watched, presence.reported) = (true, known);
         let due = presence.quiet.get_or_insert(Quiet::new(now)).due(step);
         if !presence.awaits_look {
             // The packets that were held during a move need a moment to be read.
@@ -188,7 +207,7 @@ impl Table {
 
     pub(crate) fn unwatch(&mut self, id: ConnectionId) {
         if let Some(Connection { presence, .. }) = find(&mut self.slots, id) {
-            *presence = Presence { awaits_look: presence.awaits_look, ..Presence::default() };
+            *presence = Watch { awaits_look: presence.awaits_look, ..Watch::default() };
         }
     }
 
@@ -205,24 +224,37 @@ impl Table {
     pub(super) fn look(&mut self, id: ConnectionId, now: Instant) {
         let (step, has_late_packets) = (self.step(), self.has_late_packets(id, now));
         let Some(connection) = find(&mut self.slots, id) else { return };
-        let Presence { is_watched, is_silent, quiet, .. } = connection.presence;
+        let Watch { is_watched, reported, quiet, .. } = connection.presence;
         connection.presence.awaits_look = false;
         connection.presence.uploaded_bytes /= if connection.paused { 1 } else { 2 };
         let Some(mut quiet) = quiet.filter(|_| is_watched) else { return };
         // A call can't be pinged and sends nothing, so only TCP shows whether its client is there.
         let is_live_call = connection.stream.websocket.is_call() && !connection.is_path_dead();
-        if is_live_call && std::mem::take(&mut connection.presence.is_silent) {
+        if is_live_call && std::mem::take(&mut connection.presence.reported) != Presence::Present {
             self.events.push_back(EdgeEvent::Heard(id));
         }
-        if quiet.is_pinged && !is_silent {
+        let mut answer_due = now;
+        if quiet.is_pinged && reported != Presence::Away {
             if std::mem::take(&mut quiet.may_be_longer) {
                 quiet.since = connection.last_input().map_or(quiet.since, |it| it.min(quiet.since));
             }
-            if has_late_packets || is_live_call || connection.is_kept_from_answering() {
+            let has_path = !connection.is_path_dead();
+            if has_late_packets
+                || is_live_call
+                || connection.is_kept_from_answering()
+                || (has_path && connection.is_unheard_arrival())
+            {
                 quiet.free_since = now;
-            } else if quiet.due(step) <= now {
-                connection.presence.is_silent = true;
+            }
+            let bytes = if has_path { connection.stream.websocket.bytes_before_answer } else { 0 };
+            answer_due = quiet.answer_due(step, bytes);
+            let is_due = quiet.due(step) <= now && !is_live_call;
+            if is_due && answer_due <= now {
+                connection.presence.reported = Presence::Away;
                 self.events.push_back(EdgeEvent::Silent(id));
+            } else if is_due && reported == Presence::Present {
+                connection.presence.reported = Presence::InDoubt;
+                self.events.push_back(EdgeEvent::InDoubt(id));
             }
         }
         // TCP delivers the one ping whenever the client is back.
@@ -234,7 +266,7 @@ impl Table {
             self.pinged.push(id);
             self.want_write(id);
         }
-        let due = Some(quiet.due(step)).filter(|due| *due > now);
+        let due = [quiet.due(step), answer_due].into_iter().find(|due| *due > now);
         self.plan_look(id, due.map_or(now + step, |due| due.min(now + step)));
     }
 

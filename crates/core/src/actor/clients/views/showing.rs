@@ -125,7 +125,7 @@ impl Views {
             gone.extend(session.is_none().then_some(id));
             let Some((session, base)) = session.zip(watcher.flow.version()) else { continue };
             let is_absent =
-                session.away.is_some() || session.is_early() || session.is_revoked(showing.setup);
+                session.is_away() || session.is_early() || session.is_revoked(showing.setup);
             let work = showing.work();
             if is_absent || work > SHOWING_BYTES {
                 watcher.flow = Flow::CatchingUp(base);
