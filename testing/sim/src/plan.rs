@@ -74,6 +74,8 @@ pub struct Plan {
     pub reverts: bool,
     /// Whether it raises the version of rooms. If not, the older game can read all that it writes.
     pub changes_rooms: bool,
+    /// In a story, whether the older game lacks rooms altogether.
+    pub adds_rooms: bool,
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -177,6 +179,7 @@ impl Plan {
             keeps_version: seed % 2 == 1,
             reverts: false,
             changes_rooms: true,
+            adds_rooms: false,
             turn_time: None,
         };
         if plan.config.retention_bytes < 1 << 20 {

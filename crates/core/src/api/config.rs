@@ -76,7 +76,12 @@ impl Identity {
         unreadable_kind((self.game_version, &self.kinds), (writer.game_version, &writer.kinds))
     }
 
-    /// Whether this node can read whatever `owner` saves. Only a death gives it actors otherwise.
+    /// Whether this node can read what `owner` saves of the kinds that both have.
+    pub fn reads_common_kinds_of(&self, owner: &Self) -> bool {
+        owner.kinds.iter().all(|(kind, theirs)| self.kinds.get(kind).is_none_or(|it| it >= theirs))
+    }
+
+    /// Whether this node can read whatever `owner` saves, except kinds that it has dropped on purpose.
     pub fn can_follow(&self, owner: &Self) -> bool {
         self.unreadable_kind(owner).is_none()
     }

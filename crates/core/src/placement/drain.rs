@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::headway::{Headway, Reading};
-use super::takes_from;
+use super::takes_in_a_drain;
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
 use crate::api::tuning::drains::WRITERS_LAG;
@@ -362,7 +362,7 @@ impl Drain {
     ) -> Option<DrainStatus> {
         let run = self.run.as_ref()?;
         let needed = if self.is_granted() { 1 } else { cx.config.replicas };
-        let refusal = Self::refusal_unless(cx, remains.awake, needed);
+        let refusal = Self::refusal_unless(cx, remains.awake, needed, !self.is_granted());
         let blocked = refusal.map(|refusal| refusal.to_string()).or(blocked);
         Some(DrainStatus {
             safe: run.safe_at.is_some() && is_empty(cx, remains),
@@ -385,11 +385,16 @@ impl Drain {
 
     /// Why a node with this many actors awake can't be drained now.
     pub(crate) fn refusal(cx: &Context, actors: u64) -> Option<Refusal> {
-        Self::refusal_unless(cx, actors, cx.config.replicas)
+        Self::refusal_unless(cx, actors, cx.config.replicas, true)
     }
 
-    /// The same, if only so many other nodes are `needed`.
-    pub(crate) fn refusal_unless(cx: &Context, actors: u64, needed: usize) -> Option<Refusal> {
+    /// The same, if only so many other nodes are `needed`. Unless it `is_ordered`, the node empties itself.
+    pub(crate) fn refusal_unless(
+        cx: &Context,
+        actors: u64,
+        needed: usize,
+        is_ordered: bool,
+    ) -> Option<Refusal> {
         if !cx.view.reachable {
             return Some(Refusal::DirectoryUnreachable);
         }
@@ -412,7 +417,7 @@ impl Drain {
         if staying == 1 && cx.view.shards().any(unsettled) {
             return Some(Refusal::NoRoom("it is needed to recover a dead node; try again".into()));
         }
-        let takes = takes_from(&cx.me);
+        let takes = takes_in_a_drain(&cx.me, is_ordered);
         let targets: Vec<_> = cx.view.active().filter(|it| takes(it.identity())).collect();
         // Actors that sleep need a node that can read them, too.
         if targets.is_empty() && cx.view.holding(cx.me.id).owned > 0 {

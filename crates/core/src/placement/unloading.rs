@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 
-use super::{Choice, takes_from};
+use super::{Choice, takes_in_a_drain};
 use crate::api::config::Identity;
+use crate::api::operator::Health;
 use crate::api::tuning::placement::{CROWDED, LONGEST_WAIT, SHARE_TOLERANCE};
 use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
@@ -41,13 +42,18 @@ pub(super) fn next(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option
     }
 }
 
+fn takes(cx: &Context) -> impl Fn(&Identity) -> bool + use<> {
+    let is_ordered = cx.view.member(cx.me.id).is_some_and(|it| it.health != Health::Emptying);
+    takes_in_a_drain(&cx.me, is_ordered)
+}
+
 fn to_any(
     cx: &mut Context,
     range: Range,
     load: Load,
     promised: &[(NodeId, Range)],
 ) -> Option<Choice> {
-    let takes = takes_from(&cx.me);
+    let takes = takes(cx);
     let (target, fullest) = placer::pick_for_load(cx, load, promised.iter().copied(), takes)?;
     Some(Choice::Move { range, target, purpose: Purpose::Unload(fullest) })
 }
@@ -60,7 +66,7 @@ fn fill(
     load: Load,
     promised: &[(NodeId, Range)],
 ) -> Option<Choice> {
-    let (range, takes) = (shard.range, takes_from(&cx.me));
+    let (range, takes) = (shard.range, takes(cx));
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
     let room = |node: &Identity| unit - placer::surplus_with(&shares, node, promised).min(0.0);
     let largest = shares::regular(&cx.view).filter(|it| takes(it)).map(room).fold(unit, f64::max);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::{Choice, takes_from};
 use crate::api::config::Identity;
 use crate::api::errors::Halt;
-use crate::cluster::shares;
+use crate::cluster::shares::{self, Shares};
 use crate::context::Context;
 use crate::host::{Host, Stopped};
 use crate::ids::{ActorId, BuildId, Range};
@@ -60,12 +60,15 @@ pub(super) fn next(cx: &mut Context, host: &Host, trials: &mut Trials) -> Option
     })?;
     let needs_trial = !others.iter().any(|it| can_run(&me, it, stopped));
     // A dead node leaves thousands of them side by side. They go together, with the actors between
-    // them, if there is a node that may be given any actor. Not so in a rollback, where that would pile
+    // them, to a node that may be given any actor. That ends at twice its share, or a rollback would pile
     // all actors on the last nodes of the newer release.
-    let takes_any = takes_from(&cx.me);
-    let takes_all = |node: &Identity| can_run(&me, node, stopped) && takes_any(node);
-    let go_together = matches!(stopped.why, Halt::WaitsForReader(_))
-        && cx.view.active().any(|it| takes_all(it.identity()));
+    let (takes_any, shares) = (takes_from(&cx.me), Shares::of(&cx.view));
+    let take_all = cx.view.active().map(|it| it.identity()).filter(|node| {
+        can_run(&me, node, stopped) && takes_any(node) && shares.surplus(node) < shares.due(node)
+    });
+    let take_all = BTreeSet::from_iter(take_all.map(|it| it.id));
+    let takes_all = |node: &Identity| take_all.contains(&node.id);
+    let go_together = matches!(stopped.why, Halt::WaitsForReader(_)) && !take_all.is_empty();
     let unit = shares::move_unit(&cx.view);
     let alike = host.stopped().filter(|(id, it)| *id > actor && it.why == stopped.why);
     let range = alike

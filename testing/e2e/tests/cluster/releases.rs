@@ -129,6 +129,34 @@ fn a_release_that_drops_a_kind_rolls_and_its_actors_run_until_the_last_old_node_
     Ok(())
 }
 
+#[test]
+fn a_release_that_added_a_kind_rolls_back_and_only_the_actors_of_that_kind_wait() -> Result<()> {
+    let stage = Stage::start(plan_of("arcade-2-with-purses", 4, &["allow_rollback=true"]))?;
+    let crowd = Crowd::start(&stage)?;
+    let lines = (0..8).map(|key| stage.player("ann", &<Purse>::at(key)));
+    let lines = lines.collect::<Result<Vec<_>>>()?;
+    lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
+
+    replace_all(&stage, &["n1", "n2", "n3"], "arcade-1")?;
+    lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
+    let last = share(&stage, "n4")?;
+    ensure!(last < 0.55, "the last new node has {last} of all actors");
+    replace_all(&stage, &["n4"], "arcade-1")?;
+    eventually(|| {
+        let problems = stage.problems()?;
+        let is_named =
+            |key| problems.iter().any(|it| it.contains(&format!("purse/{key}: it waits")));
+        check!((0..8).all(is_named) && problems.len() == 8, "{problems:?}")
+    })?;
+    crowd.finish_undisturbed()?;
+
+    stage.add(1)?;
+    for line in &lines {
+        assert_eq!(line.ask_within(Duration::from_secs(60), Spent)?, 2 * OLD_PRICE);
+    }
+    Ok(())
+}
+
 /// The old nodes lack the kind, but not on purpose.
 #[test]
 fn a_drain_stops_no_actor_of_a_kind_that_was_added_under_the_same_version() -> Result<()> {

@@ -10,7 +10,8 @@ use super::stage::{tell_balanced, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
-use crate::game::{Deed, RealTime};
+use crate::game::{CHANGED_KIND, Deed, RealTime, address};
+use crate::release::names_a_wait;
 use crate::world::{Host, World};
 
 /// An actor that uses what only the release can read, and one that only gets its added field.
@@ -147,6 +148,38 @@ fn share_of_an_old_newcomer(world: &mut World, outgrown: u32) -> Result<f64, Vio
     seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
     expect_waiting(world, &[])?;
     upgrade(world, old).map(|()| share)
+}
+
+/// Rooms are everywhere, so no shard is without one.
+#[test]
+fn a_release_that_added_a_kind_rolls_back_by_drains_and_piles_nothing_on_its_last_node() {
+    let adjust = |it: &mut Plan| {
+        (it.keeps_version, it.adds_rooms, it.actors) = (false, true, 120);
+        it.config.sleep_after = Duration::from_secs(600);
+    };
+    tell_balanced(adjust, |world| {
+        world.running().into_iter().try_for_each(|host| upgrade(world, host))?;
+        let seats = (0..120).map(|actor| world.sit(actor)).collect::<Result<Vec<_>, _>>()?;
+        world.operator.upgraded = false;
+        for host in 0..4 {
+            world.restart_by_a_drain(host)?;
+        }
+        seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
+        let percent = (share_of(world, 4)? * 100.0) as u32;
+        ensure!(percent <= 45, Progress, "the last node of the release has {percent}%");
+
+        world.restart_by_a_drain(4)?;
+        let is_room = |actor: u32| address(actor).kind() == CHANGED_KIND;
+        let mut others = (0..).zip(&seats).filter(|(actor, _)| !is_room(*actor));
+        others.try_for_each(|(_, seat)| world.ask(*seat, Deed::Nothing))?;
+        world.ask_for_statuses()?;
+        let mut problems = world.operator.statuses.values().flat_map(|it| &it.problems);
+        ensure!(problems.any(|it| names_a_wait(it)), Contained, "no room is said to wait");
+
+        upgrade(world, 4)?;
+        world.run_for(20 * SECOND)?;
+        seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))
+    });
 }
 
 fn plan_many_actors(it: &mut Plan) {

@@ -170,7 +170,10 @@ impl World {
             build: BuildId(
                 u64::from(version) + if self.plan.reverts { 10 * host as u64 } else { 0 },
             ),
-            kinds: [(CHANGED_KIND.into(), rooms), ("match".into(), 1)].into(),
+            kinds: [(CHANGED_KIND.into(), rooms), ("match".into(), 1)]
+                .into_iter()
+                .skip(usize::from(self.plan.adds_rooms && !upgraded))
+                .collect(),
             created_only_by: Default::default(),
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,
