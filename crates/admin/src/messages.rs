@@ -3,6 +3,8 @@
 //! Every request refuses keys that it doesn't know. Otherwise a misspelt key, or an option that only a
 //! later release has, would leave an order wider than it was meant.
 
+use std::collections::BTreeMap;
+
 use decant_core::api::actors::{ActorName, ParkedAction};
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
@@ -20,7 +22,7 @@ use crate::{Problem, Top};
 pub(crate) const MOST_ACTORS: usize = 2_000;
 
 /// The status of a whole cluster, with each node's own report.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fleet {
     /// The cluster, as the node that was asked sees it.
     pub cluster: ClusterStatus,
@@ -35,6 +37,9 @@ pub struct Fleet {
     /// The actors and handlers that use most. Like the delays, they come only with a history.
     #[serde(default)]
     pub top: Top,
+    /// For each name whose last run refused to join, the reason.
+    #[serde(default)]
+    pub refusals: BTreeMap<String, String>,
 }
 
 /// One node of a [`Fleet`].

@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
+use decant_core::api::directory::REFUSED;
 use decant_core::api::operator::{Health, MemberStatus, Standing};
 use futures_util::future::join_all;
 
@@ -55,7 +56,12 @@ impl Node {
         }
         let mut warnings = warnings(&cluster);
         warnings.extend(Problem::gather_warnings(&nodes).iter().map(Problem::to_string));
+        let refusals = self.entries(REFUSED).unwrap_or_default().into_iter();
+        let refusals = refusals.filter_map(|(key, why)| {
+            Some((key[REFUSED.len()..].into(), serde_json::from_str(&why).ok()?))
+        });
         Ok(Fleet {
+            refusals: refusals.collect(),
             cluster,
             nodes,
             problems,

@@ -1,6 +1,8 @@
 //! `roll`.
 
 use std::{
+    cell::RefCell,
+    collections::BTreeSet,
     io,
     num::NonZeroUsize,
     process::Stdio,
@@ -129,7 +131,26 @@ impl Roll {
         let cordoned = if self.no_restart {
             batch.clone()
         } else {
+            let (since, notes) = (Instant::now(), RefCell::new(BTreeSet::new()));
+            let note_once = |text: String| {
+                if notes.borrow_mut().insert(text.clone()) {
+                    note!("{text}");
+                }
+            };
             let started = self.wait(cluster, &what, |now| {
+                for node in batch.iter().filter(|node| next_run(node, now).is_none()) {
+                    let (name, refusal) = (&node.name, now.refusals.get(&node.name));
+                    // A machine that has just booted may be refused until it has its mounts.
+                    if let Some(why) = refusal.filter(|it| before.refusals.get(name) != Some(it)) {
+                        let text = format!("{name} refuses to start: {why}");
+                        note_once(text.clone());
+                        return Err(Kind::Failed.because(text));
+                    } else if since.elapsed() > PASSING_TROUBLE {
+                        note_once(format!(
+                            "{name}: not back yet; if it has exited, its log says why"
+                        ));
+                    }
+                }
                 check_bystanders(before, now, names)?;
                 Ok(batch.iter().all(|node| next_run(node, now).is_some()))
             });
@@ -270,8 +291,7 @@ fn may_drain(fleet: &Fleet) -> bool {
 
 #[test]
 fn a_problem_of_a_node_that_has_joined_meanwhile_holds_a_roll_up() {
-    let (cluster, nodes, problems, warnings, delays, top) = Default::default();
-    let before = Fleet { cluster, nodes, problems, warnings, delays, top };
+    let before = Fleet::default();
     let problem = decant_admin::Problem { nodes: vec!["new".into()], text: "it lacks etcd".into() };
     let now = Fleet { problems: vec![problem], ..before.clone() };
     assert!(check_bystanders(&before, &now, &["n1".into()]).is_err());

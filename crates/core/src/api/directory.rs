@@ -26,6 +26,8 @@ pub const LAST_LIFT: &str = "last-lift";
 pub const LAST_SALVAGE: &str = "last-salvage";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
 pub const BAN: &str = "ban/";
+/// `refused/NAME` holds why the last run of that node refused to join, until a later run is admitted.
+pub const REFUSED: &str = "refused/";
 /// `schema/NUMBER` holds shapes of states and messages that a build of the game was admitted with.
 /// They are numbered from 0, and never change.
 pub const SCHEMA: &str = "schema/";

@@ -4,6 +4,7 @@
 //! admin API answers meanwhile, which the recovery of a lost directory needs.
 
 mod members;
+mod refusals;
 mod release;
 pub(crate) mod schema;
 mod snapshots;
@@ -105,6 +106,9 @@ impl Admission {
     ) {
         let Self { gate, directory, health, .. } = self;
         if let Err(error) = self.check(&me, &schema, batches, marks).await {
+            if let Error::Config(why) = &error {
+                refusals::publish(directory, marks, &me.name, why).await;
+            }
             return gate.inbox.post(Input::Failed(io::Error::other(error)));
         }
         gate.open();
@@ -150,6 +154,7 @@ impl Admission {
         // This comes last, because the shapes of a build that never joins must bind no later one.
         schema::admit(directory, schema, me.game_version, self.mode).await?;
         release::note(me, data_dir);
+        refusals::withdraw(directory, &me.name).await;
         Ok(())
     }
 }

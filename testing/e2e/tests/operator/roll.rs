@@ -105,6 +105,30 @@ fn a_failing_command_stops_the_roll() -> Result<()> {
 }
 
 #[test]
+fn a_roll_says_why_a_node_refuses_to_start_and_forgets_that_once_it_has_joined() -> Result<()> {
+    let (cluster, folder) = (Cluster::start(plan(4))?, tempfile::tempdir()?);
+    let roll = start(&cluster, "roll n2 n3 --timeout 1m", folder.path())?;
+    wait_for_command(folder.path(), "n2")?;
+    cluster.kill("n2")?;
+    cluster.set_own_settings("n2", &["protocol.replicas=1"])?;
+    cluster.restart("n2")?;
+    let said = roll.exits_with(1)?;
+    has(&said, "n2 refuses to start: bad configuration: protocol.replicas")?;
+    has(&said, "Not begun: n3.")?;
+
+    cluster.kill("n2")?;
+    cluster.set_own_settings("n2", &[])?;
+    cluster.restart("n2")?;
+    cluster.wait_settled()?;
+    let roll = start(&cluster, "roll n2 --timeout 1m", folder.path())?;
+    wait_for_command(folder.path(), "n2")?;
+    cluster.kill("n2")?;
+    cluster.set_own_settings("n2", &["protocol.replicas=1"])?;
+    cluster.restart("n2")?;
+    has(&roll.exits_with(1)?, "n2 refuses to start")
+}
+
+#[test]
 fn the_death_of_a_bystander_stops_the_roll() -> Result<()> {
     let (cluster, folder) = (Cluster::start(plan(5))?, tempfile::tempdir()?);
     let roll = start(&cluster, "roll n2 n3", folder.path())?;

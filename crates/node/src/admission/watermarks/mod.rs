@@ -120,7 +120,7 @@ impl<'a> Watermarks<'a> {
         }
     }
 
-    async fn read(&self) -> Result<Vec<Watermark>, Error> {
+    pub(super) async fn read(&self) -> Result<Vec<Watermark>, Error> {
         let names = self.objects.watermarks().await?;
         let stored = Vec::from_iter(names.iter().flat_map(|it| it.parse()));
         self.directory.heed(stored.clone());
