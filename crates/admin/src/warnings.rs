@@ -17,6 +17,7 @@ pub(crate) fn warnings(cluster: &ClusterStatus) -> Vec<String> {
     let found = [
         too_few_zones(&active),
         small_zone(&active),
+        different_doors(&active),
         disagreement(&active, "replicas", |terms| terms.replicas as u64),
         disagreement(&active, "lease_ms", |terms| terms.lease_ms),
         disagreement(&active, "session_timeout_ms", |terms| terms.session_timeout_ms),
@@ -50,6 +51,18 @@ fn small_zone(nodes: &[&Identity]) -> Option<String> {
              stops actors; add nodes to it"
         )
     })
+}
+
+fn different_doors(nodes: &[&Identity]) -> Option<String> {
+    let holders = nodes.iter().filter(|it| it.takes_doors);
+    let mut lists = holders.filter_map(|it| Some((&it.name, it.terms.doors?)));
+    let (one, first) = lists.next()?;
+    let (other, second) = lists.find(|(_, list)| *list != first)?;
+    Some(format!(
+        "the lists of doors differ: {one} has {} and {other} has {}; no door is added or retired \
+         until all nodes have the same list",
+        first.count, second.count
+    ))
 }
 
 fn disagreement(nodes: &[&Identity], key: &str, value: fn(&Terms) -> u64) -> Option<String> {

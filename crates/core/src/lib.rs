@@ -5,6 +5,7 @@
 //! decides to, and `recovery`, which does it for a dead node. `doors` moves the sockets, and
 //! `cluster` is the directory's side.
 
+pub mod admission;
 pub mod api;
 pub mod driver;
 pub mod ids;

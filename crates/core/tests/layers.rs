@@ -10,7 +10,7 @@ const LAYERS: &[&[&str]] = &[
     &["api"],
     &["queue"],
     &["mail", "cluster", "object_layout"],
-    &["load", "actor", "requests", "stop_record"],
+    &["load", "actor", "requests", "stop_record", "admission"],
     &["peer", "jobs"],
     &["driver"],
     &["context"],

@@ -1,6 +1,6 @@
 //! What a seed decides before the run starts.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use decant_core::api::config::Config;
@@ -76,7 +76,12 @@ pub struct Plan {
     pub changes_rooms: bool,
     /// In a story, whether the older game lacks rooms altogether.
     pub adds_rooms: bool,
+    /// Whether nodes list a spare door, or don't, by the time at which they start.
+    pub changes_doors: bool,
 }
+
+/// A door that players know of only if a node names it.
+pub(crate) const SPARE_DOOR: DoorId = DoorId(SocketAddrV4::new(Ipv4Addr::new(10, 0, 9, 9), 443));
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
     options[rng.usize(..options.len())]
@@ -125,6 +130,10 @@ impl Plan {
             plan.config.tuning.fleet = Fleet { all_link_up_to: 0, delegates: pick(rng, &[1, 2]) };
         }
         plan.add_front(&mut Rng::with_seed(seed ^ 0x6672_6f6e));
+        plan.changes_doors = Rng::with_seed(seed ^ 0x646f_6f72).u8(..3) == 0
+            && !(plan.config.doors.doors.is_empty()
+                || plan.config.front.is_some()
+                || plan.is_gentle());
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
         plan.lends_gateways = Rng::with_seed(seed ^ 0x6c65_6e64).u8(..3) == 0;
         let is_plain = plan.faults.contains(&Fault::Blackout) && plan.lasting().is_empty();
@@ -180,6 +189,7 @@ impl Plan {
             reverts: false,
             changes_rooms: true,
             adds_rooms: false,
+            changes_doors: false,
             turn_time: None,
         };
         if plan.config.retention_bytes < 1 << 20 {

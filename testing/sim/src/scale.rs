@@ -50,6 +50,8 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         keeps_version: false,
         reverts: false,
         changes_rooms: true,
+        adds_rooms: false,
+        changes_doors: false,
         flawed: false,
         long_timers: false,
         real_time: Default::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::access::AccessLimits;
-use super::door::DoorPool;
+use super::door::{DoorList, DoorPool};
 use super::front::Layout;
 use super::tuning::Tuning;
 use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
@@ -121,13 +121,20 @@ pub struct Terms {
     /// [`Config::front`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub front: Option<Layout>,
+    /// [`Config::doors`], if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doors: Option<DoorList>,
+    /// Whether its links use TLS. Only the driver knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<bool>,
 }
 
 impl From<&Config> for Terms {
     fn from(config: &Config) -> Self {
         let ms = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
         let (lease_ms, session_timeout_ms) = (ms(config.lease), ms(config.session_timeout));
-        Self { replicas: config.replicas, lease_ms, session_timeout_ms, front: config.front }
+        let (replicas, front, doors) = (config.replicas, config.front, config.doors.summary());
+        Self { replicas, lease_ms, session_timeout_ms, front, doors, tls: None }
     }
 }
 

@@ -42,7 +42,20 @@ pub struct Ownership {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tracer(pub u64);
 
-/// The doors of the cluster. Every node has the same.
+/// What other nodes learn of a [`DoorPool`]. Each node's whole list would be too much for the directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DoorList {
+    /// How many doors it has.
+    pub count: usize,
+    /// Of their addresses.
+    pub checksum: u32,
+    /// Their port.
+    pub port: u16,
+    /// Whether their clients use TLS.
+    pub tls: bool,
+}
+
+/// The doors that a node's settings list. Nodes have different lists only during a roll.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct DoorPool {
     /// Their addresses. None means that connections move by handover only.
@@ -54,6 +67,13 @@ pub struct DoorPool {
 }
 
 impl DoorPool {
+    pub(crate) fn summary(&self) -> Option<DoorList> {
+        let hash = |door: &DoorId| xxhash_rust::xxh3::xxh3_64(&door.0.ip().octets()) as u32;
+        let checksum = self.doors.iter().map(hash).fold(0, u32::wrapping_add);
+        let port = self.doors.first()?.0.port();
+        Some(DoorList { count: self.doors.len(), checksum, port, tls: self.tls })
+    }
+
     /// What clients dial to reach this door.
     pub fn url(&self, door: DoorId) -> String {
         let host = self.public_names.get(&door).cloned().unwrap_or_else(|| door.to_string());

@@ -9,6 +9,9 @@ use crate::api::door::{DoorId, Ownership};
 use crate::api::operator::Standing;
 use crate::ids::{Generation, NodeId};
 
+/// The owner of a retired door.
+const NOBODY: NodeId = NodeId(0);
+
 /// Says which node has a door. During a move only the source writes this record, and at other times
 /// only the owner does. Another node may write it only once that node is dead or drained.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +33,15 @@ impl DoorRecord {
     ) -> Self {
         let generation = Generation(last.map_or(0, |last| last.generation.0).saturating_add(1));
         Self { door, owner, generation, source }
+    }
+
+    /// Closes the door, which no node lists any more. The record stays for its generation.
+    pub(crate) fn retired(&self) -> Self {
+        Self::after(self.door, Some(*self), NOBODY, None)
+    }
+
+    pub(crate) fn is_retired(&self) -> bool {
+        self.owner == NOBODY
     }
 
     pub(crate) fn ownership(&self) -> Ownership {

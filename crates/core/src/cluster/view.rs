@@ -349,6 +349,10 @@ impl View {
         self.doors.get(&door).copied()
     }
 
+    pub(crate) fn doors(&self) -> impl Iterator<Item = &DoorRecord> {
+        self.doors.values()
+    }
+
     /// Whether the holder of the front has found that it can't send clients to this node.
     pub(crate) fn is_cut_from_front(&self, node: NodeId) -> bool {
         self.unreached.contains(&node)

@@ -11,6 +11,7 @@ mod arrival;
 mod batches;
 mod confirmation;
 mod departure;
+mod list;
 mod plan;
 mod planner;
 mod reachability_check;
@@ -232,10 +233,16 @@ impl Doors {
     ) {
         let door =
             self.here.get_mut(&ownership.door).filter(|door| door.record.ownership() == ownership);
-        let Some(Door { role, address, .. }) = door else { return };
+        let Some(Door { role, address, record, .. }) = door else { return };
         let is_restoring = matches!(role, Role::Arriving(arrival) if arrival.is_restoring());
         match &event {
             DoorEvent::Opened { room } => address.opened(*room),
+            DoorEvent::Counted(0)
+                if matches!(role, Role::Serving) && list::has_left(cx, ownership.door) =>
+            {
+                let last = *record;
+                return self.write(cx, Some(last), last.retired());
+            }
             DoorEvent::Counted(size) => {
                 return self.planner.sizes.note(ownership.door, *size as u64);
             }

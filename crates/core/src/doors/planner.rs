@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Drains;
 use super::plan::{self, Assignment, Place};
 use super::sizes::Sizes;
+use super::{Drains, list};
 use crate::api::door::DoorId;
 use crate::api::operator::{DoorStatus, Standing};
 use crate::api::tuning::doors::SILENCE_TIMEOUT;
@@ -77,7 +77,7 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
             Place::Heading(if is_gone(&cx.view, owner) { source } else { owner })
         }
     };
-    let places = cx.config.doors.doors.iter().map(|&door| (door, place(door)));
+    let places = list::in_use(cx).into_iter().map(|door| (door, place(door)));
     // A sick node keeps its doors until it drains, as long as clients reach them.
     let is_kept = |node| {
         cx.view.member(node).is_some_and(|it| it.takes_actors() && !it.is_well())
@@ -116,7 +116,7 @@ pub(crate) fn status(cx: &Context) -> Vec<DoorStatus> {
             moving_from: record.and_then(|record| name(record.source?)),
         }
     };
-    cx.config.doors.doors.iter().map(describe).collect()
+    list::in_use(cx).iter().map(describe).collect()
 }
 
 #[derive(Debug, Default)]
@@ -126,6 +126,7 @@ pub(super) struct Planner {
     /// Whether the last plan was final and empty, and nothing has changed since.
     is_done: bool,
     /// Whether every door is known to have a record that names no dead or drained node, and which had gone then.
+    /// Only a node's death can bring a new list into effect.
     all_served_at: Option<(usize, Vec<NodeId>)>,
     /// How many doors wait to be claimed, and since when it has been that many.
     unclaimed: (usize, Instant),
@@ -149,8 +150,7 @@ impl Planner {
     }
 
     fn find_orphans(&mut self, cx: &Context) {
-        let records = cx.config.doors.doors.iter().filter_map(|door| cx.view.door(*door));
-        let orphans = records.filter(|it| {
+        let orphans = cx.view.doors().copied().filter(|it| {
             it.source.is_some_and(|source| is_gone(&cx.view, source))
                 && !is_gone(&cx.view, it.owner)
         });
@@ -189,7 +189,7 @@ impl Planner {
         let was_served = self.all_served_at.is_some();
         if !was_served {
             self.find_orphans(cx);
-            self.all_served_at = are_served(cx, &cx.config.doors.doors).then(|| gone_nodes(cx));
+            self.all_served_at = are_served(cx, &list::in_use(cx)).then(|| gone_nodes(cx));
         }
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
             (self.eligible, self.stable_at) = (
@@ -236,8 +236,10 @@ impl Planner {
                 None => self.claimant(cx, to),
             };
             let last = cx.view.door(door);
-            (from.unwrap_or(to) == cx.me.id)
-                .then(|| (last, DoorRecord::after(door, last, to, from)))
+            (from.unwrap_or(to) == cx.me.id).then(|| match last {
+                Some(it) if from.is_none() && list::has_left(cx, door) => (last, it.retired()),
+                _ => (last, DoorRecord::after(door, last, to, from)),
+            })
         });
         mine.collect()
     }

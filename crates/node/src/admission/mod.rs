@@ -18,6 +18,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+use decant_core::admission::{self, Unfit};
 use decant_core::api::{config::Identity, directory::DirectoryEvent};
 use decant_core::driver::Event;
 use decant_directory::Directory;
@@ -30,7 +31,7 @@ use self::watermarks::Watermarks;
 use crate::tuning::startup::LOOK_GAP;
 use crate::{
     backups::Backups,
-    config::Mode,
+    config::{ConfigError, Mode},
     error::Error,
     health::Health,
     inbox::{Inbox, Input},
@@ -139,9 +140,10 @@ impl Admission {
             }
         };
         upgrade::require_no_other_release(directory, &self.admins).await?;
-        members::require_enough_replicas(directory, me)?;
+        admission::check(me, directory.entries("")).map_err(|unfit| match unfit {
+            Unfit::Setting(key, why) => ConfigError::key(key, why),
+        })?;
         zones::require_zone(directory, me)?;
-        members::require_the_same_front(directory, me)?;
         if !self.allows_rollback {
             release::require_readable_states(directory, me, data_dir)?;
         }

@@ -284,3 +284,39 @@ fn a_node_in_a_user_namespace_can_hold_doors() {
     });
     assert!(log.contains("a drain moves the sockets of doors"), "{log}");
 }
+
+fn roll_to(cluster: &Cluster, doors: &[DoorStatus]) {
+    let addresses = Vec::from_iter(doors.iter().map(|it| it.address.0.ip().to_string()));
+    for node in cluster.running() {
+        cluster.drain(&node).unwrap();
+        cluster.switch_off(&node, Disk::Kept).unwrap();
+        cluster.set_own_settings(&node, &[&format!("doors.addresses={addresses:?}")]).unwrap();
+        cluster.restart(&node).unwrap();
+        cluster.wait_settled().unwrap();
+    }
+}
+
+#[test]
+fn a_roll_shortens_and_lengthens_the_list_of_doors_and_no_connection_breaks() {
+    let Some(cluster) = start() else { return };
+    let doors = cluster.overview().unwrap().doors;
+    let wait_for = |count| {
+        let has_them = || {
+            let doors = cluster.overview()?.doors;
+            anyhow::ensure!(
+                doors.len() == count && doors.iter().all(|it| it.owner.is_some()),
+                "{doors:?}"
+            );
+            Ok(())
+        };
+        decant_harness::eventually(has_them).unwrap()
+    };
+    // Two of the doors that leave the list have clients.
+    let crowd = crowd_at(&cluster, &doors[..12], 24);
+    roll_to(&cluster, &doors[..10]);
+    wait_for(12);
+    roll_to(&cluster, &doors);
+    wait_for(doors.len());
+    crowd.finish_undisturbed().unwrap();
+    doors[12..].iter().for_each(|door| drop(player_at(&cluster, &door.url, "late")));
+}

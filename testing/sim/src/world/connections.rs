@@ -141,7 +141,12 @@ impl World {
                 Destination::Machine(self.rng.choice(self.staying()).expect("some always stay"))
             }
             BALANCER => Destination::Door(pool.doors[self.rng.usize(..pool.doors.len())]),
-            _ => match pool.doors.iter().find(|door| pool.url(**door) == url) {
+            _ => match pool
+                .doors
+                .iter()
+                .chain([&crate::plan::SPARE_DOOR])
+                .find(|door| pool.url(**door) == url)
+            {
                 Some(door) => Destination::Door(*door),
                 None => Destination::Machine(url[1..].parse().expect("a node's URL is its name")),
             },

@@ -24,7 +24,7 @@ use crate::check::{Input, Record, Verdict, ensure};
 use crate::faults::Fault;
 use crate::game::{CHANGED_KIND, Note, Witness};
 use crate::lasting::Handicap;
-use crate::plan::pick;
+use crate::plan::{SPARE_DOOR, pick};
 use crate::state::SPOILED;
 
 /// The wall clock when a run begins.
@@ -62,6 +62,8 @@ pub(crate) struct Machine {
     pub(crate) unheard_until: Micros,
     /// The share that its node is given, if that is a canary.
     pub(crate) canary_millionths: Option<u32>,
+    /// In a story, whether its node lists one door more than the plan.
+    pub(crate) lists_spare_door: bool,
     /// The effects that it has started and not dropped, with their actors.
     pub(super) effects: BTreeMap<EffectId, ActorId>,
     /// In a story, how long each effect takes.
@@ -123,6 +125,7 @@ impl World {
             handicap: Handicap::default(),
             unheard_until: 0,
             canary_millionths: None,
+            lists_spare_door: false,
             effects: BTreeMap::new(),
             effect_time: None,
             effects_started: 0,
@@ -149,6 +152,11 @@ impl World {
         let id = NodeId(self.rng.u64(..) << 8 | host as u64 & 0xff);
         let (disk, version) = (&self.machines[host].disk, 1 + u32::from(upgraded));
         let rooms = if self.plan.changes_rooms { version } else { 1 };
+        let mut config = self.plan.config.clone();
+        let is_spare_due = self.plan.changes_doors && (self.now() / (3 * SECOND)).is_multiple_of(2);
+        if is_spare_due || self.machines[host].lists_spare_door {
+            config.doors.doors.push(SPARE_DOOR);
+        }
         let identity = Identity {
             id,
             name: name(host),
@@ -178,12 +186,12 @@ impl World {
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
-            terms: (&self.plan.config).into(),
+            terms: (&config).into(),
         };
         let (real_time, history) = (self.plan.real_time, self.history.clone());
         let game = Arc::new(Witness { node: id, version, rooms, real_time, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND as i64]);
-        let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
+        let now = self.clocks(host, uptime);
         let inventory = disk.inventory();
         self.machines[host].disk.runs = [&inventory.earlier_runs[..], &[id]].concat();
         let mut node = Node::new(config, identity, game, inventory, self.rng.u64(..), now);

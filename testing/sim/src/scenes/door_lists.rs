@@ -1,0 +1,51 @@
+//! A roll that changes the list of doors.
+
+use std::net::SocketAddrV4;
+
+use decant_core::api::door::DoorId;
+
+use super::stage::tell_balanced;
+use crate::Plan;
+use crate::agenda::SECOND;
+use crate::check::{Verdict, Violation, ensure};
+use crate::plan::SPARE_DOOR;
+use crate::world::{Host, World};
+
+fn with_doors(plan: &mut Plan) {
+    let door = |number| DoorId(SocketAddrV4::new([10, 0, 0, number].into(), 443));
+    plan.config.doors.doors = (0..9).map(door).collect();
+}
+
+fn roll(world: &mut World, hosts: &[Host], lists_spare_door: bool) -> Verdict {
+    hosts.iter().try_for_each(|host| {
+        world.machines[*host].lists_spare_door = lists_spare_door;
+        world.restart_by_a_drain(*host)
+    })
+}
+
+/// The machine that serves the spare door, once the nodes have had time to count their clients.
+fn holder(world: &mut World) -> Result<Option<Host>, Violation> {
+    world.run_for(15 * SECOND)?;
+    Ok(world.machine_behind(SPARE_DOOR))
+}
+
+#[test]
+fn a_door_opens_once_all_nodes_list_it_and_moves_until_none_does() {
+    tell_balanced(with_doors, |world| {
+        roll(world, &[0, 1, 2, 3], true)?;
+        ensure!(holder(world)?.is_none(), Progress, "it has opened before all nodes list it");
+        roll(world, &[4], true)?;
+        ensure!(holder(world)?.is_some(), Progress, "it hasn't opened");
+
+        // It has to leave nodes that don't list it, whichever of them gets it.
+        roll(world, &[0, 1, 2, 3, 0, 1, 2, 3], false)?;
+        ensure!(holder(world)?.is_some(), Progress, "it has closed though a node lists it");
+        roll(world, &[4], false)?;
+        ensure!(holder(world)?.is_none(), Progress, "it isn't retired");
+        roll(world, &[0], true)?;
+        ensure!(holder(world)?.is_none(), Progress, "one node has brought it back");
+        roll(world, &[1, 2, 3, 4], true)?;
+        ensure!(holder(world)?.is_some(), Progress, "it hasn't opened again");
+        Ok(())
+    });
+}
