@@ -25,11 +25,11 @@ impl Node {
     /// The bans that hold now.
     pub(super) async fn bans(&self) -> Answer<Vec<Banned>> {
         let now = self.status().await?.wall_time;
-        Ok(self.stored_bans("")?.filter(|it| it.ban.holds_at(now)).collect())
+        Ok(self.stored_bans("")?.map(|it| it.1).filter(|it| it.ban.holds_at(now)).collect())
     }
 
     pub(super) fn ban_of(&self, subject: &str) -> Answer<Option<Ban>> {
-        Ok(self.stored_bans(subject)?.find(|it| it.subject == subject).map(|it| it.ban))
+        Ok(self.stored_bans(subject)?.find(|(_, it)| it.subject == subject).map(|(_, it)| it.ban))
     }
 
     pub(super) async fn ban(
@@ -63,13 +63,12 @@ impl Node {
         self.store_ban(subject, None, order).await
     }
 
-    fn stored_bans(&self, prefix: &str) -> Answer<impl Iterator<Item = Banned> + use<>> {
+    /// Each with its text in the directory.
+    fn stored_bans(&self, prefix: &str) -> Answer<impl Iterator<Item = (String, Banned)> + use<>> {
         let entries = self.entries(&key(prefix))?.into_iter();
-        Ok(entries.filter_map(|(key, value)| {
-            Some(Banned {
-                subject: key[BAN.len()..].into(),
-                ban: serde_json::from_str(&value).ok()?,
-            })
+        Ok(entries.filter_map(|(key, text)| {
+            let ban = serde_json::from_str(&text).ok()?;
+            Some((text, Banned { subject: key[BAN.len()..].into(), ban }))
         }))
     }
 
@@ -111,8 +110,9 @@ impl Node {
     async fn remove_old_bans(&self) -> Answer<()> {
         let status = self.status().await.ok().filter(|it| it.is_wall_time_checked);
         let Some(now) = status.map(|it| it.wall_time) else { return Ok(()) };
-        let old = self.stored_bans("")?.filter(|it| !it.ban.holds_at(now)).take(REMOVED_AT_ONCE);
-        let expect: Vec<_> = old.map(|it| (key(&it.subject), Some(value(&it.ban)))).collect();
+        let old =
+            self.stored_bans("")?.filter(|(_, it)| !it.ban.holds_at(now)).take(REMOVED_AT_ONCE);
+        let expect: Vec<_> = old.map(|(stored, it)| (key(&it.subject), Some(stored))).collect();
         let write: Vec<_> = expect.iter().map(|(key, _)| (key.clone(), None)).collect();
         if !write.is_empty() {
             self.directory()?.transact(Txn { expect, write }).await;

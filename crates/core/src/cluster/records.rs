@@ -2,6 +2,10 @@
 //!
 //! A key never returns to a value that it had before, so a delayed transaction always fails its
 //! condition.
+//!
+//! A condition compares text. So a write expects another node's record as the view has it, which may be with
+//! fields that only a later release knows. The records of shards and doors are known before the view has
+//! them, and are encoded anew for a condition, so a test pins their text.
 
 use std::time::Duration;
 
@@ -224,5 +228,27 @@ pub(crate) fn swap(before: &[ShardRecord], after: &[ShardRecord]) -> Txn {
     Txn {
         expect: before.iter().map(ShardRecord::entry).collect(),
         write: after.iter().map(ShardRecord::entry).chain(removals).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::door::DoorId;
+    use crate::cluster::door_record::DoorRecord;
+
+    #[test]
+    fn every_release_writes_the_same_text_for_a_shard_and_for_a_door() {
+        let (owner, generation) = (NodeId(0xab), Generation(3));
+        let shard = ShardRecord { range: Range::ALL, owner, generation, source: None };
+        let pinned = concat!(
+            r#"{"range":{"first":"00000000000000000000000000000000","last":"ffffffffffffffffffffffffffffffff"},"#,
+            r#""owner":"00000000000000ab","generation":3,"source":null}"#
+        );
+        assert_eq!(shard.entry().1.unwrap(), pinned);
+        let door = DoorRecord::after(DoorId("10.0.0.1:443".parse().unwrap()), None, owner, None);
+        let pinned =
+            r#"{"door":"10.0.0.1:443","owner":"00000000000000ab","generation":1,"source":null}"#;
+        assert_eq!(door.replacing(None).write[0].1.as_deref(), Some(pinned));
     }
 }

@@ -256,6 +256,11 @@ impl View {
         self.value(&format!("{LIVE}{name}"))
     }
 
+    /// A node's standing as it is stored, with any fields of a later release, for a write that expects it.
+    pub(crate) fn standing_entry(&self, node: NodeId) -> Entry {
+        self.entry(&records::standing(node, None).0)
+    }
+
     pub(crate) fn standing_record(&self, node: NodeId) -> Option<StandingRecord> {
         self.standings.get(&node).copied()
     }

@@ -31,7 +31,6 @@ pub(crate) use self::repairs::Repairs;
 use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::api::operator::{MoveStatus, Notice};
 use crate::cluster::door_record::{DoorRecord, is_gone};
-use crate::cluster::records;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::Action;
@@ -363,11 +362,11 @@ impl Doors {
         let mut txn = next.replacing(last);
         if next.source.is_some() {
             // A node that has begun to drain since then must not be sent a door.
-            txn.expect.push(records::standing(next.owner, cx.view.standing_record(next.owner)));
+            txn.expect.push(cx.view.standing_entry(next.owner));
         }
         if let Some(DoorRecord { owner, .. }) = last.filter(|it| it.is_given_up(&cx.view)) {
             // One that was uncordoned since then may have clients there again.
-            txn.expect.push(records::standing(owner, cx.view.standing_record(owner)));
+            txn.expect.push(cx.view.standing_entry(owner));
         }
         self.writing.insert(next.door, (cx.submit(txn), next));
     }

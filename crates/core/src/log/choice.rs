@@ -53,9 +53,7 @@ pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bo
         let Some(best) = flawless.or_else(|| candidates().min_by_key(drawbacks)) else { break };
         chosen.push(best.identity());
     }
-    let as_seen = |it: &&Identity| {
-        [records::live(&it.name, it.id), records::standing(it.id, cx.view.standing_record(it.id))]
-    };
+    let as_seen = |it: &&Identity| [records::live(&it.name, it.id), cx.view.standing_entry(it.id)];
     let record = |it: &&Identity| ReplicaRecord { id: it.id, name: it.name.clone(), disk: it.disk };
     Choice {
         replicas: chosen.iter().map(record).collect(),

@@ -1,0 +1,31 @@
+//! Records in the directory that a later release has written, or that make no sense.
+
+use decant_core::api::directory::Txn;
+use decant_core::api::operator::Command;
+
+use super::stage::tell;
+use crate::agenda::SECOND;
+use crate::check::Verdict;
+use crate::world::World;
+
+fn write(world: &mut World, key: &str, value: String) -> Verdict {
+    world.land(None, Txn { expect: Vec::new(), write: vec![(key.into(), Some(value))] })
+}
+
+/// A drain needs new replicas, and the write that chooses one expects its standing.
+#[test]
+fn a_write_wins_though_the_record_that_it_expects_has_an_unknown_field() {
+    tell(|world| {
+        let keys = [0, 2, 3, 4].map(|host| format!("standing/{}", world.node_on(host).unwrap()));
+        for key in &keys {
+            write(world, key, r#"{"standing":"active","serial":900,"of_later":1}"#.into())?;
+        }
+        world.order_drain(1, Command::Drain);
+        world.until_safe(1, 30 * SECOND)?;
+        for key in &keys {
+            let text = r#"{"standing":"active","health":"well","knows_old_checkpoint":false,"serial":901}"#;
+            write(world, key, text.into())?;
+        }
+        Ok(())
+    });
+}
