@@ -85,5 +85,8 @@ impl DoorRecord {
 /// A record names only nodes that had joined before it was written, so one that the view doesn't
 /// list is long dead.
 pub(crate) fn is_gone(view: &View, node: NodeId) -> bool {
-    view.member(node).is_none_or(|member| member.standing == Standing::Dead)
+    match view.member(node) {
+        Some(member) => member.standing == Standing::Dead,
+        None => !view.has_unreadable_record(node),
+    }
 }

@@ -77,6 +77,8 @@ pub(crate) struct View {
     dead: BTreeSet<NodeId>,
     /// Those of them whose records showed that they had begun no drain.
     crashed: BTreeSet<NodeId>,
+    /// The keys of members, standings, shards and doors whose values this build can't read.
+    unreadable: BTreeSet<String>,
 }
 
 impl View {
@@ -86,6 +88,7 @@ impl View {
         self.shards.clear();
         self.holdings.clear();
         self.doors.clear();
+        self.unreadable.clear();
         let old = BTreeSet::from_iter(std::mem::take(&mut self.values).into_keys());
         let old = old.into_iter().map(|key| (key, None));
         let new = snapshot.into_iter().map(|(key, value)| (key, Some(value)));
@@ -98,13 +101,15 @@ impl View {
         let (mut touched, mut rewritten) = (BTreeSet::new(), BTreeSet::new());
         for (key, value) in entries {
             if let Some(first) = key.strip_prefix(records::SHARD) {
-                let record = parse(value.as_deref());
+                let Some(record) = self.read(&key, value.as_deref()) else { continue };
                 first.parse().into_iter().for_each(|first| self.set_shard(first, record));
                 changes.shards.extend(record);
                 continue;
             }
             if key.starts_with(records::DOOR) {
-                let record = parse::<DoorRecord>(value.as_deref());
+                let Some(record) = self.read::<DoorRecord>(&key, value.as_deref()) else {
+                    continue;
+                };
                 self.doors.extend(record.map(|record| (record.door, record)));
                 changes.doors.extend(record.map(|record| record.door));
                 continue;
@@ -144,16 +149,45 @@ impl View {
                 true => self.read_member(id),
                 false => self.member(id).map(|it| it.record.clone()),
             };
+            if record.is_none() && self.has_unreadable_record(id) {
+                continue;
+            }
             self.refresh_member(id, record, &mut changes);
         }
         self.totals = self.members.totals();
         changes
     }
 
+    /// The record that a key has now, if any. Returns `None` if it is unreadable. That is not the same as
+    /// absent, so the caller keeps what it knew. Writes that expect the old value lose.
+    fn read<T: DeserializeOwned>(&mut self, key: &str, value: Option<&str>) -> Option<Option<T>> {
+        let record = value.map(serde_json::from_str).transpose().ok();
+        match record {
+            Some(_) => self.unreadable.remove(key),
+            None => self.unreadable.insert(key.into()),
+        };
+        record
+    }
+
+    pub(crate) fn has_unreadable_record(&self, node: NodeId) -> bool {
+        !self.unreadable.is_empty() && self.unreadable.contains(&records::member_key(node))
+    }
+
+    pub(crate) fn problem(&self) -> Option<String> {
+        self.unreadable.first().map(|key| {
+            format!(
+                "it can't read the directory's key {key}, and goes by its last value; put that back"
+            )
+        })
+    }
+
     /// Reads a member's record that has changed, and notes who keeps its log now.
     fn read_member(&mut self, id: NodeId) -> Option<Arc<MemberRecord>> {
+        let (key, value) = self.entry(&records::member_key(id));
+        let Some(record) = self.read::<MemberRecord>(&key, value.as_deref()) else {
+            return self.member(id).map(|it| it.record.clone());
+        };
         let old = self.members.get(id);
-        let record = self.value::<MemberRecord>(&records::member_key(id));
         for name in old.iter().flat_map(|it| replica_nodes(&it.record)) {
             if self.writers.get_mut(name).is_some_and(|it| it.remove(&id) && it.is_empty()) {
                 self.writers.remove(name);
@@ -173,9 +207,11 @@ impl View {
     ) {
         let known = self.member(id).is_some();
         changes.members = true;
-        match self.value(&format!("{}{id}", records::STANDING)) {
-            Some(standing) => self.standings.insert(id, standing),
-            None => self.standings.remove(&id),
+        let (key, value) = self.entry(&records::standing(id, None).0);
+        match self.read(&key, value.as_deref()) {
+            Some(Some(standing)) => self.standings.insert(id, standing),
+            Some(None) => self.standings.remove(&id),
+            None => None,
         };
         let alive = record.as_ref().is_some_and(|it| self.live_id(&it.identity.name) == Some(id));
         if !alive && self.dead.insert(id) {
@@ -258,7 +294,9 @@ impl View {
 
     /// A node's standing as it is stored, with any fields of a later release, for a write that expects it.
     pub(crate) fn standing_entry(&self, node: NodeId) -> Entry {
-        self.entry(&records::standing(node, None).0)
+        let (key, value) = self.entry(&records::standing(node, None).0);
+        let value = value.filter(|_| !self.unreadable.contains(&key));
+        (key, value)
     }
 
     pub(crate) fn standing_record(&self, node: NodeId) -> Option<StandingRecord> {

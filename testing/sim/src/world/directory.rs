@@ -62,6 +62,12 @@ impl Directory {
         self.keys = last.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
     }
 
+    /// Lets an operator put this value back.
+    #[cfg(test)]
+    pub(crate) fn allow_again(&mut self, entry: Entry) {
+        self.written.remove(&entry);
+    }
+
     #[cfg(test)]
     pub(crate) fn has_quarantine_in_limbo(&self) -> bool {
         self.limbo.iter().flat_map(|txn| &txn.write).any(|(key, _)| key.starts_with(QUARANTINE))
