@@ -1,7 +1,8 @@
 //! The bodies of requests and answers, beyond those that the protocol defines.
 //!
 //! Every request refuses keys that it doesn't know. Otherwise a misspelt key, or an option that only a
-//! later release has, would leave an order wider than it was meant.
+//! later release has, would leave an order wider than it was meant. So a new key is left out of a request
+//! that doesn't use it, and nodes of the release before take all others. An answer may have any keys.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,7 @@ pub(crate) const MOST_ACTORS: usize = 2_000;
 
 /// The status of a whole cluster, with each node's own report.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Fleet {
     /// The cluster, as the node that was asked sees it.
     pub cluster: ClusterStatus,
@@ -35,10 +37,8 @@ pub struct Fleet {
     /// The delays of all nodes together, oldest first.
     pub delays: Vec<Delay>,
     /// The actors and handlers that use most. Like the delays, they come only with a history.
-    #[serde(default)]
     pub top: Top,
     /// For each name whose last run refused to join, the reason.
-    #[serde(default)]
     pub refusals: BTreeMap<String, String>,
 }
 
@@ -105,6 +105,7 @@ pub struct Quarantined {
 
 /// What a node reports to `decant doctor`: some settings, and the results of checks it just ran.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Checkup {
     /// Its load balancer, if it has one.
     pub balancer: Option<BalancerSettings>,
@@ -269,7 +270,39 @@ pub(crate) struct ParkedRequest {
 
 #[cfg(test)]
 mod tests {
+    use decant_core::api::orders::{Order, OrderId};
+    use decant_core::time::WallTime;
+    use serde_json::json;
+
     use super::*;
+
+    /// Nodes of the release before get these from the command and from their peers.
+    #[test]
+    fn the_requests_of_a_roll_gain_no_key() {
+        let order = Order { id: OrderId(1), until: WallTime(2) };
+        let pass_on = |command| {
+            let command = Command::Ordered(order, Box::new(command));
+            json!(CommandRequest { node: Some("n1".into()), command, pass_on: false })
+        };
+        let ordered =
+            |it| json!({"node": "n1", "command": {"ordered": [{"id": 1, "until": 2}, it]}});
+        assert_eq!(pass_on(Command::Drain), ordered(json!("drain")));
+        assert_eq!(pass_on(Command::Uncordon), ordered(json!("uncordon")));
+        let within = json!({"drain_within": {"ms": 3}});
+        assert_eq!(pass_on(Command::DrainWithin { ms: 3 }), ordered(within));
+        assert_eq!(json!(DrainRequest { within_ms: None }), json!({"within_ms": null}));
+        let reports = ReportsRequest { members: Vec::new(), seconds: 4 };
+        assert_eq!(json!(reports), json!({"members": [], "seconds": 4}));
+    }
+
+    #[test]
+    fn the_status_of_another_release_may_lack_keys_and_have_more() {
+        let drain = json!({"safe": true, "of_later": 1});
+        let node = json!({"name": "n1", "status": {"drain": drain, "health": {}, "of_later": 1}});
+        let fleet = json!({"cluster": {"of_later": 1}, "nodes": [node], "of_later": 1});
+        let mut fleet: Fleet = serde_json::from_value(fleet).unwrap();
+        assert!(fleet.nodes.remove(0).status.unwrap().drain.unwrap().safe);
+    }
 
     #[test]
     fn an_order_about_one_parked_input_is_never_taken_for_one_about_all() {

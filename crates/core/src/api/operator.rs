@@ -1,4 +1,6 @@
 //! What operators can ask of a node, and what it tells them.
+//!
+//! A status may come from another release of Decant, so each of its keys may be absent.
 
 use std::time::Duration;
 
@@ -248,6 +250,7 @@ pub enum Health {
 
 /// A node's health, and the mean times that it has measured in the last second.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct HealthStatus {
     /// As the directory has it.
     pub state: Health,
@@ -263,6 +266,7 @@ pub struct HealthStatus {
 
 /// The cluster, as one node sees it in the directory.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ClusterStatus {
     /// Whether the directory answers this node.
     pub directory_reachable: bool,
@@ -324,6 +328,7 @@ pub struct MemberStatus {
 
 /// One node, in its own words.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct NodeStatus {
     /// Its name.
     pub name: String,
@@ -420,6 +425,7 @@ pub struct Stall {
 
 /// How far a drain has come.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct DrainStatus {
     /// Whether the machine can be switched off.
     pub safe: bool,
