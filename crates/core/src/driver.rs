@@ -18,7 +18,7 @@ use crate::api::observed::Trace;
 use crate::api::{backup, client, directory, disk, door, front, objects, operator, trust, work};
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId, Range};
 pub use crate::jobs::{Done, Job};
-pub use crate::peer::{PEER_VERSIONS, PeerMessage};
+pub use crate::peer::{PEER_VERSIONS, PeerMessage, decode_from_peer, encode_for_peers};
 
 /// Something that happened outside.
 #[derive(Debug)]

@@ -5,10 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use decant_core::{
-    api::disk::LOG_FORMAT,
-    ids::{Index, NodeId},
-};
+use decant_core::ids::{Index, NodeId};
 
 use crate::{
     catalog::{Catalog, Place},
@@ -28,7 +25,7 @@ impl EarlierBatches {
             let block = buffer.blocks(BLOCK);
             file.read(0, block).ok().and_then(|()| frame::format(block))
         });
-        formats.max().filter(|newest| *newest < LOG_FORMAT)?;
+        formats.max().filter(|newest| *newest < frame::FORMAT)?;
         let batches = files.iter().flat_map(|(file, _)| {
             let within = catalog.within(file.id).into_iter();
             within.map(|(segment, index, place)| ((segment.writer, index), (file.clone(), place)))

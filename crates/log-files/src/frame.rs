@@ -11,13 +11,16 @@
 //! The first frame of a file begins with a [`Record::Holding`] for each replica. So the newest file
 //! alone says what should be on the disk, and no file is kept for anything but its batches.
 
-use decant_core::api::disk::{LOG_FORMAT, READ_FORMATS};
+use decant_core::api::disk::READ_FORMATS;
 use decant_core::ids::{DiskId, Index, NodeId, SegmentId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::BLOCK;
 
+/// What each frame is stamped with. It doesn't rise with what the batches may hold, or a node's first write
+/// would lock the release out that it may have to go back to.
+pub(crate) const FORMAT: u32 = 14;
 pub(crate) const HEADER_BYTES: usize = 48;
 /// No record is longer than this, without its batch.
 pub(crate) const RECORD_BYTES: usize = 40;
@@ -105,7 +108,7 @@ impl<'a> Builder<'a> {
         blocks[..8].copy_from_slice(MAGIC);
         let short = u32::try_from(length).expect("a batch is far smaller than 4 GB");
         blocks[16..20].copy_from_slice(&short.to_le_bytes());
-        blocks[20..24].copy_from_slice(&LOG_FORMAT.to_le_bytes());
+        blocks[20..24].copy_from_slice(&FORMAT.to_le_bytes());
         blocks[24..32].copy_from_slice(&header.disk.0.to_le_bytes());
         blocks[32..40].copy_from_slice(&header.number.to_le_bytes());
         blocks[40..48].copy_from_slice(&(header.offset as u64).to_le_bytes());
@@ -179,4 +182,10 @@ pub(crate) fn format(block: &[u8]) -> Option<u32> {
 
 fn field<const N: usize>(header: &[u8], at: usize) -> [u8; N] {
     std::array::from_fn(|i| header[at + i])
+}
+
+#[test]
+fn formats_of_frames_change_only_with_their_stamp() {
+    let layout = decant_layouts::Layout::of(|it| _ = Record::deserialize(it.walker()).unwrap());
+    decant_layouts::pin(&format!("frames-{FORMAT}"), &layout, "raise FORMAT");
 }

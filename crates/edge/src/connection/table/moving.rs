@@ -5,6 +5,7 @@
 use std::{io, mem, net::SocketAddrV4, time::Instant};
 
 use bytes::{Bytes, BytesMut};
+use decant_core::driver::{decode_from_peer, encode_for_peers};
 use decant_core::ids::ConnectionId;
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ use crate::{
 
 /// All of a connection. It holds TLS keys, and only one copy of it may ever be woken.
 ///
-/// Peers read it by position, so any change of its parts needs a new version of their protocol.
+/// Peers read it by position, so `formats/` pins its layout. The TLS state names its own format.
 #[derive(Serialize, Deserialize)]
 struct Image {
     flow: Flow,
@@ -132,7 +133,7 @@ impl Table {
 
     pub(crate) fn restore(&self, image: &[u8]) -> io::Result<Dormant> {
         let Image { flow, origin, tcp, input, output, tls, websocket, tag, silence } =
-            postcard::from_bytes(image).map_err(io::Error::other)?;
+            decode_from_peer(image).map_err(io::Error::other)?;
         let tls = match (tls, &self.reader.acceptor) {
             (Some(secrets), Some(acceptor)) => {
                 Some(acceptor.restore(&secrets).map_err(io::Error::other)?)
@@ -199,5 +200,14 @@ fn pack(connection: Connection) -> io::Result<Bytes> {
     let (input, websocket) = (mem::take(&mut stream.input), stream.websocket);
     let silence = presence.save();
     let image = Image { flow, origin, tcp, input, output, tls, websocket, tag, silence };
-    Ok(postcard::to_stdvec(&image).map_err(io::Error::other)?.into())
+    let mut bytes = Vec::new();
+    encode_for_peers(&mut bytes, &image);
+    Ok(bytes.into())
+}
+
+#[test]
+fn formats_of_moved_sockets_change_only_with_their_version() {
+    let layout = decant_layouts::Layout::of(|it| drop(Image::deserialize(it.walker()).unwrap()));
+    let name = format!("sockets-{}", decant_core::driver::PEER_VERSIONS.1);
+    decant_layouts::pin(&name, &layout, "raise PEER_VERSIONS");
 }

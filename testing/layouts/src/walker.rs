@@ -9,7 +9,7 @@ use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeSeed, Deserializer, SeqAccess, Visitor};
 
 /// The structs and enums that the walks have met.
-pub(super) struct Layout {
+pub struct Layout {
     /// By short and full name. A variant has no line until a walk has taken it.
     types: BTreeMap<(String, &'static str), Vec<Option<String>>>,
     random: fastrand::Rng,
@@ -17,7 +17,7 @@ pub(super) struct Layout {
 
 impl Layout {
     /// Calls `walk` until it has taken every variant.
-    pub(super) fn of(mut walk: impl FnMut(&mut Self)) -> String {
+    pub fn of(mut walk: impl FnMut(&mut Self)) -> String {
         let mut layout = Self { types: BTreeMap::new(), random: fastrand::Rng::with_seed(0) };
         while layout.types.is_empty() || layout.types.values().flatten().any(Option::is_none) {
             walk(&mut layout);
@@ -29,7 +29,7 @@ impl Layout {
     }
 
     /// A decoder that makes up a value. Each list has one item, and no option is empty.
-    pub(super) fn walker(&mut self) -> Walker<'_> {
+    pub fn walker(&mut self) -> Walker<'_> {
         Walker { layout: self, text: None }
     }
 
@@ -44,7 +44,8 @@ impl Layout {
     }
 }
 
-pub(super) struct Walker<'a> {
+/// See [`Layout::walker`].
+pub struct Walker<'a> {
     layout: &'a mut Layout,
     /// Gets the type of the value that is read.
     text: Option<&'a mut String>,
@@ -90,6 +91,7 @@ impl<'de> Deserializer<'de> for Walker<'_> {
         deserialize_u16 => "u16", visit_u16(200),
         deserialize_u32 => "u32", visit_u32(200),
         deserialize_u64 => "u64", visit_u64(200),
+        deserialize_i32 => "i32", visit_i32(200),
         deserialize_i64 => "i64", visit_i64(200),
         deserialize_f64 => "f64", visit_f64(0.0),
         deserialize_str => "string", visit_str("an/address"),
@@ -99,7 +101,7 @@ impl<'de> Deserializer<'de> for Walker<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 f32 char unit_struct identifier ignored_any
+        i8 i16 f32 char unit_struct identifier ignored_any
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {

@@ -1,16 +1,12 @@
-//! Ties the layout of what nodes send and store to the versions that name it.
-//!
-//! Postcard writes no names, so one more field would make another release read nonsense. The files in
-//! `formats/`, beside `src/`, pin each version's layout. `PIN_FORMATS=1 cargo test -p decant-core --lib
-//! formats` writes those of the newest versions anew, which is right only until they are released.
-
-mod layout;
+//! Pins the layouts of what core sends and stores, as `decant-layouts` describes.
 
 use bytes::Bytes;
+use decant_layouts::{Layout, compare, path_of, pin};
+use decant_wire::Failure;
 use serde::Deserialize;
 
-use self::layout::Layout;
 use crate::actor::{self, Attendance, Entry, Receipts, RuntimeState, address_in};
+use crate::api::client::{Grant, Recalled};
 use crate::api::disk::LOG_FORMAT;
 use crate::driver::{PEER_VERSIONS, PeerMessage};
 use crate::encoding::{encode, take_stored};
@@ -111,23 +107,8 @@ fn what_peers_say_changes_only_with_their_version() {
     let layout = Layout::of(|layout| {
         PeerMessage::deserialize(layout.walker()).unwrap();
         Connection::deserialize(layout.walker()).unwrap();
+        // A connection has these as bytes, in its overflow.
+        _ = <(Result<Grant, Failure>, Recalled)>::deserialize(layout.walker()).unwrap();
     });
     pin(&format!("peers-{}", PEER_VERSIONS.1), &layout, "raise PEER_VERSIONS");
-}
-
-fn path_of(name: &str) -> String {
-    format!("{}/formats/{name}.txt", env!("CARGO_MANIFEST_DIR"))
-}
-
-fn pin(name: &str, layout: &str, advice: &str) {
-    if std::env::var_os("PIN_FORMATS").is_some() {
-        std::fs::write(path_of(name), layout).unwrap();
-    }
-    compare(name, layout, &format!("if it is released, {advice}; then set PIN_FORMATS=1"));
-}
-
-fn compare(name: &str, layout: &str, advice: &str) {
-    let pinned = std::fs::read_to_string(path_of(name)).unwrap_or_default();
-    let difference = pinned.lines().zip(layout.lines()).find(|(was, is)| was != is);
-    assert!(pinned.lines().eq(layout.lines()), "{name} has changed ({difference:?}): {advice}");
 }
