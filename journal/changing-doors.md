@@ -8,7 +8,8 @@
 | --- | --- |
 | Each node publishes its list, and all plan for the union | 400 nodes with 1,600 doors each would put 13 MB into the directory. |
 | Each node plans for its list and for the doors that it holds | A new door's planned claimant may not list it, so each claim waits out one timeout for every such node. |
-| Each node publishes a checksum, and a list takes effect once all have it | Chosen. Until then the directory's records say which doors there are, so all nodes make the same plan. |
+| Each node publishes a checksum, and a list takes effect once all have it | Built first. The simulator's seeds 176 and 472 founded a cluster with two lists, and most of its doors never opened. |
+| The same, but the list that most nodes have adds its doors | Chosen. Few claims meet a node that lacks the door, and the directory's records say which other doors there are. |
 
 A door's record can't be deleted, since its generation must go on rising. So a retired door has an owner that is nobody. Without that mark, any later difference of lists would bring back an address that
 may be in use elsewhere. A door is retired only when it has no clients or has lost its node, because closing it would break plain connections.

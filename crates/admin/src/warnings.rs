@@ -59,8 +59,7 @@ fn different_doors(nodes: &[&Identity]) -> Option<String> {
     let (one, first) = lists.next()?;
     let (other, second) = lists.find(|(_, list)| *list != first)?;
     Some(format!(
-        "the lists of doors differ: {one} has {} and {other} has {}; no door is added or retired \
-         until all nodes have the same list",
+        "the lists of doors differ: {one} has {} and {other} has {}; give all nodes the same list",
         first.count, second.count
     ))
 }

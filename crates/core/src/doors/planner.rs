@@ -91,10 +91,10 @@ fn are_served(cx: &Context, doors: &[DoorId]) -> bool {
     doors.iter().all(|door| cx.view.door(*door).is_some_and(is_served))
 }
 
-/// How many nodes are dead, and which are drained.
-fn gone_nodes(cx: &Context) -> (usize, Vec<NodeId>) {
+/// What can leave a door without a node: how many nodes are dead, which are drained, and whether this node's list leads.
+fn circumstances(cx: &Context) -> (usize, Vec<NodeId>, bool) {
     let drained = cx.view.members().filter(|it| it.standing == Standing::Drained);
-    (cx.view.dead().len(), drained.map(|it| it.id()).collect())
+    (cx.view.dead().len(), drained.map(|it| it.id()).collect(), list::leads(cx))
 }
 
 /// Whether no door is moving or should be.
@@ -125,9 +125,8 @@ pub(super) struct Planner {
     stable_at: Instant,
     /// Whether the last plan was final and empty, and nothing has changed since.
     is_done: bool,
-    /// Whether every door is known to have a record that names no dead or drained node, and which had gone then.
-    /// Only a node's death can bring a new list into effect.
-    all_served_at: Option<(usize, Vec<NodeId>)>,
+    /// Whether every door is known to have a record that names no dead or drained node, and in which circumstances.
+    all_served_at: Option<(usize, Vec<NodeId>, bool)>,
     /// How many doors wait to be claimed, and since when it has been that many.
     unclaimed: (usize, Instant),
     /// The moves whose source is dead and whose target lives, each with the time that was first seen.
@@ -141,7 +140,7 @@ impl Planner {
     /// Takes in a change of members, or of these doors' records.
     pub(super) fn learn(&mut self, cx: &Context, doors: &[DoorId]) {
         self.is_done = false;
-        self.all_served_at.take_if(|gone| *gone != gone_nodes(cx) || !are_served(cx, doors));
+        self.all_served_at.take_if(|then| *then != circumstances(cx) || !are_served(cx, doors));
     }
 
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
@@ -189,7 +188,7 @@ impl Planner {
         let was_served = self.all_served_at.is_some();
         if !was_served {
             self.find_orphans(cx);
-            self.all_served_at = are_served(cx, &list::in_use(cx)).then(|| gone_nodes(cx));
+            self.all_served_at = are_served(cx, &list::in_use(cx)).then(|| circumstances(cx));
         }
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
             (self.eligible, self.stable_at) = (

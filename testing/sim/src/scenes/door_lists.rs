@@ -4,12 +4,12 @@ use std::net::SocketAddrV4;
 
 use decant_core::api::door::DoorId;
 
-use super::stage::tell_balanced;
-use crate::Plan;
+use super::stage::{self, tell_balanced};
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
 use crate::plan::SPARE_DOOR;
 use crate::world::{Host, World};
+use crate::{Plan, Trace};
 
 fn with_doors(plan: &mut Plan) {
     let door = |number| DoorId(SocketAddrV4::new([10, 0, 0, number].into(), 443));
@@ -30,11 +30,11 @@ fn holder(world: &mut World) -> Result<Option<Host>, Violation> {
 }
 
 #[test]
-fn a_door_opens_once_all_nodes_list_it_and_moves_until_none_does() {
+fn a_door_opens_once_most_nodes_list_it_and_moves_until_none_does() {
     tell_balanced(with_doors, |world| {
-        roll(world, &[0, 1, 2, 3], true)?;
-        ensure!(holder(world)?.is_none(), Progress, "it has opened before all nodes list it");
-        roll(world, &[4], true)?;
+        roll(world, &[0], true)?;
+        ensure!(holder(world)?.is_none(), Progress, "it has opened though only one node lists it");
+        roll(world, &[3, 4], true)?;
         ensure!(holder(world)?.is_some(), Progress, "it hasn't opened");
 
         // It has to leave nodes that don't list it, whichever of them gets it.
@@ -48,4 +48,26 @@ fn a_door_opens_once_all_nodes_list_it_and_moves_until_none_does() {
         ensure!(holder(world)?.is_some(), Progress, "it hasn't opened again");
         Ok(())
     });
+}
+
+#[test]
+fn a_cluster_that_is_founded_with_two_lists_opens_the_doors_that_both_have() -> Verdict {
+    for seed in stage::seeds() {
+        let mut plan = Plan { early: true, ..stage::plan(seed) };
+        with_doors(&mut plan);
+        let world = &mut World::new(plan, Trace::Story);
+        world.found()?;
+        (0..2).for_each(|host| world.machines[host].lists_spare_door = true);
+        world.run_for(20 * SECOND)?;
+        let dark = world
+            .plan
+            .config
+            .doors
+            .doors
+            .clone()
+            .into_iter()
+            .find(|it| world.machine_behind(*it).is_none());
+        ensure!(dark.is_none(), Progress, "{dark:?} hasn't opened");
+    }
+    Ok(())
 }
