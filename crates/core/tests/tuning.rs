@@ -11,16 +11,16 @@ const TABLES: &[(&str, &str)] = &[("src", "api/tuning"), ("../node/src", "tuning
 
 /// The numbers that are no choice: they belong to a format, a type or the system.
 const NO_TUNING: &[(&str, &[&str])] = &[
-    ("actor/inspection.rs", &["ADDRESS_BYTES"]),
-    ("actor/interruption.rs", &["AWAY_FOR_GOOD"]),
-    ("actor/views/maker.rs", &["VERSIONS"]),
+    ("actor/image/inspection.rs", &["ADDRESS_BYTES"]),
+    ("actor/image/interruption.rs", &["AWAY_FOR_GOOD"]),
+    ("actor/clients/views/maker.rs", &["VERSIONS"]),
     ("api/disk.rs", &["LOG_FORMAT", "READ_FORMATS"]),
     ("api/front.rs", &["MAX_DOORS", "PREFIX"]),
     ("ids.rs", &["MOST_PARTS"]),
     ("peer/mod.rs", &["PEER_VERSIONS"]),
-    ("snapshots/catalog.rs", &["AWAKE"]),
-    ("stored/image.rs", &["LEDGER_OFFSET"]),
-    ("stored/pack.rs", &["CHECKSUM_BYTES"]),
+    ("cold_storage/catalog.rs", &["AWAKE"]),
+    ("object_layout/image.rs", &["LEDGER_OFFSET"]),
+    ("object_layout/pack.rs", &["CHECKSUM_BYTES"]),
     ("allocator.rs", &["SETTINGS"]),
     ("clients/thread.rs", &["SOCKET_TOKENS"]),
     (
