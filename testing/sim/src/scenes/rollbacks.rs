@@ -113,7 +113,11 @@ fn a_field_that_the_release_added_outlasts_turns_sleeps_and_crashes_of_the_old_g
         world.power_off(3)?;
         world.ask(seat, Deed::Resize(0))?;
         world.stand_up(seat)?;
-        world.ask_and_let_sleep(PLAIN, Deed::Nothing)?;
+        // The simulator's balancer has no health checks, and could name the dead machine every time.
+        let seat = world.sit_at(0, PLAIN)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.stand_up(seat)?;
+        world.until_asleep(PLAIN)?;
         world.place(PLAIN, 1)?;
         world.sit_at(0, PLAIN).map(drop)
     });

@@ -547,7 +547,7 @@ impl World {
         let writing = slowness.kilobyte * machine.disk.queued_bytes() as u64 / 1000;
         let with_all = if machine.slow_syncs.0 > now { machine.slow_syncs.1 } else { 0 };
         let added = slowness.sync + with_all + writing + machine.handicap.disk;
-        if slowness.kilobyte > 0 || added > crate::agenda::SECOND {
+        if slowness.kilobyte > 0 || machine.handicap.disk > 0 || added > crate::agenda::SECOND {
             machine.disk.begin_whole_sync();
         }
         self.agenda.after(delay + added, Happening::Sync(id));
