@@ -21,6 +21,9 @@ pub struct Totals {
     /// Clients' messages, deliveries to clients, letters and their answers.
     pub messages_checked: u64,
     pub peer_messages: u64,
+    /// Those of them that were to or from actors, and the jobs that workers were given.
+    pub mail: u64,
+    pub jobs: u64,
     pub directory_writes: u64,
     /// Changed keys, summed over the nodes that were told of them.
     pub watch_events: u64,
@@ -56,6 +59,8 @@ impl Totals {
         self.turns += other.turns;
         self.messages_checked += other.messages_checked;
         self.peer_messages += other.peer_messages;
+        self.mail += other.mail;
+        self.jobs += other.jobs;
         self.directory_writes += other.directory_writes;
         self.watch_events += other.watch_events;
         self.named_moves += other.named_moves;

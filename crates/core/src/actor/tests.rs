@@ -736,3 +736,41 @@ fn the_mark_of_a_call_is_kept_for_a_day_whatever_steps_the_clock_takes() {
     });
     assert_eq!(dropped_at, Some(1024));
 }
+
+#[test]
+fn a_digest_matches_only_a_session_whose_gateway_has_missed_nothing() {
+    use super::clients::session::Holder;
+    use crate::ids::{ActorId, NodeId, SessionId};
+    use crate::mail::{Attempt, Epoch, IdleChannel};
+
+    let (node, session) = (&mut Node::new(), SessionId::of("ann", "phone"));
+    let (gateway, epoch) = (NodeId(2), Epoch { connection: 1, hops: 0 });
+    let (holder, attempt) =
+        (Holder { node: gateway, epoch }, Attempt { connection: 1, time: WallTime(0) });
+    let (client, key) = Default::default();
+    let push = Output::Push { session, message: Message { name: "m".into(), body: Bytes::new() } };
+    letter_of(node, Input::Join { session, client, key, holder, attempt }, vec![push]);
+    let current = IdleChannel {
+        actor: ActorId(1),
+        session,
+        binding: node.actor.runtime.sessions.all[&session].binding,
+        epoch,
+        ack: 0,
+        delivered: 1,
+        received: 0,
+        window: 1000,
+        has_expired_token: false,
+        is_watched: false,
+    };
+    let mut matches = |from, it: IdleChannel| node.actor.attach_in_place(&node.setup, from, &it);
+    assert!(matches(gateway, current.clone()));
+    assert!(!matches(NodeId(3), current.clone()));
+    assert!(!matches(gateway, IdleChannel { delivered: 0, ..current.clone() }));
+    assert!(!matches(gateway, IdleChannel { ack: 1, ..current.clone() }));
+    assert!(!matches(
+        gateway,
+        IdleChannel { epoch: Epoch { hops: 1, ..epoch }, ..current.clone() }
+    ));
+    letter_of(node, Input::Away(session), Vec::new());
+    assert!(!node.actor.attach_in_place(&node.setup, gateway, &current));
+}

@@ -57,6 +57,10 @@ impl Routes {
         (generation > Generation(0)).then_some(Route { range, owner, generation })
     }
 
+    pub(crate) fn owners(&self) -> impl Iterator<Item = (NodeId, Range)> {
+        self.map.iter().map(|(range, (owner, _))| (owner, range))
+    }
+
     pub(crate) fn learn(&mut self, route: Route) {
         let known: Vec<_> = self.map.within(route.range).collect();
         let older = known.iter().filter(|(_, (_, generation))| *generation < route.generation);

@@ -2,25 +2,48 @@
 //!
 //! Each attach costs the owner a visit. Most channels are idle, and all their attaches together would
 //! delay the few players who wait for a shard that has just moved. So where nothing can have been lost,
-//! the idle channels attach one by one.
+//! the idle channels are due to attach one by one, and are first named to their owner in a *digest*. The owner
+//! compares that with its sessions, without a visit, and its answer spares those that match their attaches.
+//! A digest that is lost or late thus costs only the attaches.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use decant_wire::Channel;
 
+use super::channel::{ChannelState, Stage};
+use super::download::Download;
+use super::flight::Flight;
 use super::{Connection, Gateway, Shared};
+use crate::api::client::Presence;
 use crate::api::tuning::credit::RESENT_PER_PASS;
+use crate::api::tuning::gateway::CHANNELS_PER_DIGEST;
 use crate::context::Context;
-use crate::ids::{ConnectionId, NodeId, Range};
+use crate::ids::{ActorId, ConnectionId, NodeId, Range};
+use crate::mail::IdleChannel;
 use crate::peer::{Announcement, Round, Traffic};
 use crate::time::Instant;
+
+pub(super) type ChannelKey = (ActorId, ConnectionId, Channel);
+
+/// A digest that has yet to be answered.
+struct Unanswered {
+    /// Its channels, each with the time of its attach if the answer asks for one.
+    channels: Vec<Planned>,
+    /// Without an answer they all attach, this much later.
+    patience: Duration,
+}
+
+type Planned = (Instant, ConnectionId, Channel);
 
 #[derive(Default)]
 pub(super) struct Rerouting {
     due: VecDeque<Step>,
     /// The idle channels, each with the time at which it is due.
-    later: BTreeSet<(Instant, ConnectionId, Channel)>,
+    later: BTreeSet<Planned>,
+    /// The digests by their numbers, and the last such number.
+    digests: BTreeMap<u64, Unanswered>,
+    last_digest: u64,
     /// How many messages this pass has sent again.
     resent: usize,
 }
@@ -42,24 +65,69 @@ impl Rerouting {
             self.later.pop_first();
             self.due.push_back(Step::Channel(id, channel));
         }
+        while let Some(oldest) = self.digests.first_entry()
+            && oldest.get().channels.last().is_none_or(|it| it.0 + oldest.get().patience <= until)
+        {
+            oldest.remove();
+        }
+    }
+
+    fn send_digest(
+        &mut self,
+        cx: &mut Context,
+        channels: &[(NodeId, Planned, IdleChannel)],
+        patience: Duration,
+    ) {
+        let planned = Vec::from_iter(channels.iter().map(|it| it.1));
+        self.later.extend(planned.iter().map(|&(at, id, channel)| (at + patience, id, channel)));
+        self.last_digest += 1;
+        self.digests.insert(self.last_digest, Unanswered { channels: planned, patience });
+        let digest = channels.iter().map(|it| it.2.clone()).collect();
+        let digest = Announcement::Digest(Round(self.last_digest), digest);
+        cx.send(channels[0].0, Traffic::Announcement(digest));
     }
 }
 
 impl Shared {
-    fn channels_to(&self, range: Range) -> impl Iterator<Item = (ConnectionId, Channel)> {
+    pub(super) fn channels_to(&self, range: Range) -> impl Iterator<Item = ChannelKey> {
         let from = (range.first, ConnectionId(0), Channel(0));
         let to = (range.last, ConnectionId(u64::MAX), Channel(u32::MAX));
-        self.by_actor.range(from..=to).map(|&(_, id, channel)| (id, channel))
+        self.by_actor.range(from..=to).copied()
     }
 }
 
 impl Connection {
-    /// Whether the channel waits for nothing, and its actor's log knows where and what to deliver.
-    /// That log has the join, but none of the later attaches.
-    fn can_attach_later(&self, channel: Channel) -> bool {
-        self.epoch.hops == 0
-            && (self.channels.get(&channel))
-                .is_some_and(|it| it.has_joined_here && it.mirror.is_none() && !it.is_waiting())
+    /// Whether its actor's log knows where and what to deliver. That log has the join, but not all of a later attach.
+    fn is_as_joined(&self, state: &ChannelState) -> bool {
+        self.epoch.hops == 0 && state.has_joined_here
+    }
+
+    /// The channel as a digest names it, unless its attach would say more.
+    fn digest_of(&mut self, cx: &Context, channel: Channel) -> Option<IdleChannel> {
+        let state = self.channels.get_mut(&channel)?;
+        let Stage::Bound(binding) = state.stage else { return None };
+        let is_settled = matches!(state.flight, Flight::Open { .. })
+            && state.download == Download::Live
+            && state.unacked.is_empty()
+            && state.older_bearers.is_empty()
+            && state.presence.is_none_or(|it| it == Presence::Present)
+            && !(state.has_new_bearer || state.is_resuming || state.leaving || state.is_closed);
+        is_settled.then(|| {
+            state.note_expiry(self.grant.has_expired(cx.now.wall));
+            state.note_reported();
+            IdleChannel {
+                actor: state.actor,
+                session: state.session,
+                binding,
+                epoch: self.epoch,
+                ack: state.ack,
+                delivered: state.delivered,
+                received: state.received,
+                window: state.delivery_window,
+                has_expired_token: state.has_expired_token,
+                is_watched: state.presence.is_some(),
+            }
+        })
     }
 }
 
@@ -71,21 +139,54 @@ impl Gateway {
 
     /// The same, but the idle channels are spread over `span`.
     pub(crate) fn reroute_within(&mut self, cx: &mut Context, range: Range, span: Duration) {
-        let mut idle = Vec::new();
-        for (id, channel) in self.shared.channels_to(range) {
-            let can_wait =
-                || self.connections.get(&id).is_some_and(|it| it.can_attach_later(channel));
-            if !span.is_zero() && can_wait() {
-                idle.push((id, channel));
-            } else {
-                self.rerouting.due.push_back(Step::Channel(id, channel));
+        let channels = self.shared.channels_to(range).collect();
+        self.attach_within(cx, channels, (Duration::ZERO, span), |connection, state| {
+            !span.is_zero() && connection.is_as_joined(state)
+        });
+        self.shared.disconnect_notices.reroute(cx, range);
+    }
+
+    /// Has these channels attach. The idle ones that `may_wait` are spread over a `span`, after this `patience` with their digest.
+    pub(super) fn attach_within(
+        &mut self,
+        cx: &mut Context,
+        channels: Vec<ChannelKey>,
+        (patience, span): (Duration, Duration),
+        may_wait: impl Fn(&Connection, &ChannelState) -> bool,
+    ) {
+        let (idle, others): (Vec<_>, _) = channels.into_iter().partition(|(_, id, channel)| {
+            let Some(connection) = self.connections.get(id) else { return false };
+            (connection.channels.get(channel)).is_some_and(|it| {
+                it.mirror.is_none() && !it.is_waiting() && may_wait(connection, it)
+            })
+        });
+        let rerouting = &mut self.rerouting;
+        rerouting.due.extend(others.into_iter().map(|(_, id, channel)| Step::Channel(id, channel)));
+        let (gap, mut named) = (span / idle.len().max(1) as u32, Vec::new());
+        for (place, (actor, id, channel)) in (1..).zip(idle) {
+            let planned = (cx.after(gap * place), id, channel);
+            let digest = self.connections.get_mut(&id).and_then(|it| it.digest_of(cx, channel));
+            match cx.routes.get(actor).zip(digest) {
+                Some((route, digest)) => named.push((route.owner, planned, digest)),
+                None => _ = rerouting.later.insert(planned),
             }
         }
-        let gap = span / idle.len().max(1) as u32;
-        let times = (1..).map(|place| cx.after(gap * place));
-        self.rerouting.later.extend(times.zip(idle).map(|(at, (id, channel))| (at, id, channel)));
+        let by_owner = named.chunk_by(|one, other| one.0 == other.0);
+        for channels in by_owner.flat_map(|it| it.chunks(CHANNELS_PER_DIGEST)) {
+            rerouting.send_digest(cx, channels, patience);
+        }
         self.reroute_some(cx);
-        self.shared.disconnect_notices.reroute(cx, range);
+    }
+
+    /// Takes the answer to a digest. Only the channels at these ascending places still attach.
+    pub(crate) fn spare_attaches(&mut self, Round(number): Round, others: &[usize]) {
+        let Rerouting { digests, later, .. } = &mut self.rerouting;
+        let Some(Unanswered { channels, patience }) = digests.remove(&number) else { return };
+        for (place, (at, id, channel)) in channels.into_iter().enumerate() {
+            if later.remove(&(at + patience, id, channel)) && others.binary_search(&place).is_ok() {
+                later.insert((at, id, channel));
+            }
+        }
     }
 
     pub(crate) fn answer_announcement(&mut self, cx: &mut Context, from: NodeId, round: Round) {

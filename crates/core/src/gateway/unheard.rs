@@ -5,22 +5,18 @@
 
 use std::time::Duration;
 
-use decant_wire::Channel;
-
 use super::Gateway;
+use super::rerouting::ChannelKey;
 use crate::api::client::ClientAction;
 use crate::api::tuning::gateway::LONGEST_DOUBT;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::ids::{ConnectionId, Range};
+use crate::ids::ConnectionId;
 
 impl Gateway {
-    /// Has those connections to these actors checked that still owe a confirmation from the last such look.
-    pub(super) fn look_for_the_unheard(&mut self, cx: &mut Context, actors: Range) {
-        let first = (actors.first, ConnectionId(0), Channel(0));
-        for (_, id, channel) in
-            self.shared.by_actor.range(first..).take_while(|it| it.0 <= actors.last)
-        {
+    /// Has the connections of those channels checked that still owe a confirmation from the last such look.
+    pub(super) fn look_for_the_unheard(&mut self, cx: &mut Context, channels: &[ChannelKey]) {
+        for (_, id, channel) in channels {
             let Some(connection) = self.connections.get_mut(id) else { continue };
             let Some(state) = connection.channels.get_mut(channel) else { continue };
             if state.received < std::mem::replace(&mut state.to_confirm, state.delivered)

@@ -45,6 +45,7 @@ impl Host {
         if !shard.takes_turns() {
             return shard.queue(cx, envelope);
         }
+        let mut envelope = self.confirm_in_place(cx, log, envelope)?;
         if let Mail::Join { session, attempt, born: None, .. } = envelope.mail {
             let receipt = Receipt::of_refusal(session, Binding(0), 0);
             let late = News::Late(attempt, cx.clock.steady_time());

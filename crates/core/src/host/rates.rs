@@ -60,8 +60,12 @@ impl Rates {
                 cx.notice(Notice::Refused(what));
             }
         }
-        report.sessions.iter().for_each(|it| *self.sessions.entry(*it).or_default() += 1);
+        self.count_sessions(report.sessions.iter().copied());
         (0..report.refused_joins).for_each(|_| cx.notice(Notice::Refused(Refused::Sessions)));
+    }
+
+    pub(super) fn count_sessions(&mut self, players: impl Iterator<Item = SubjectId>) {
+        players.for_each(|it| *self.sessions.entry(it).or_default() += 1);
     }
 
     /// One quota counts only in part. It has its own limit, and may hold a game's clockwork, which must

@@ -19,10 +19,15 @@ use crate::ids::{ActorId, Range};
 use crate::log::Log;
 use crate::mail::Outgoing;
 
+/// Whether the node may run turns.
+pub(super) fn may_run(cx: &Context, log: &Log) -> bool {
+    log.has_lease(cx) && !log.is_over_its_limit(cx) && cx.clock.is_set()
+}
+
 impl Host {
     /// Hands out as many visits as the workers have room for.
     pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Log) {
-        let may_run = log.has_lease(cx) && !log.is_over_its_limit(cx) && cx.clock.is_set();
+        let may_run = may_run(cx, log);
         if may_run {
             self.actors.unblock(Obstacle::Log, Range::ALL);
         }

@@ -164,6 +164,22 @@ impl SessionMail {
     }
 }
 
+/// What an attach would say of a channel that waits for nothing, and whose client is present.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct IdleChannel {
+    pub(crate) actor: ActorId,
+    pub(crate) session: SessionId,
+    pub(crate) binding: Binding,
+    pub(crate) epoch: Epoch,
+    pub(crate) ack: u64,
+    pub(crate) delivered: u64,
+    pub(crate) received: u64,
+    pub(crate) window: u32,
+    pub(crate) has_expired_token: bool,
+    /// Whether its gateway would report a silence of its client.
+    pub(crate) is_watched: bool,
+}
+
 /// Tells a client's joins on one channel apart, and is the same for the copies of one. Later ones are greater.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Attempt {
@@ -446,6 +462,11 @@ impl Mail {
             Self::Letter { letter, .. } => letter.originator.player().is_some(),
             _ => false,
         }
+    }
+
+    /// Whether it only says which letters or deliveries have arrived.
+    pub(crate) fn is_a_confirmation(&self) -> bool {
+        matches!(self, Self::LettersRan { .. } | Self::Session(.., SessionMail::Received(_)))
     }
 
     /// Whether it says which node has a session's client now.

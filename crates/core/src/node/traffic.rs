@@ -88,6 +88,12 @@ impl Node {
                 }
                 self.gateway.recall(&mut self.cx).answer_announcement(&mut self.cx, from, round);
             }
+            Traffic::Announcement(Announcement::Digest(round, channels)) => {
+                host.take_digest(cx, (from, round), channels)
+            }
+            Traffic::Announcement(Announcement::Digested(round, others)) => {
+                self.gateway.recall(cx).spare_attaches(round, &others)
+            }
             Traffic::Announcement(Announcement::Coming(round)) => {
                 host.take_answer_to_announcement(cx, from, round, false)
             }

@@ -152,6 +152,7 @@ impl World {
                 .for_each(|it| it.push(message.clone()));
         }
         self.totals.peer_messages += 1;
+        self.totals.mail += u64::from(message.is_mail());
         if self.plan.encode {
             let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
             message = postcard::from_bytes(&bytes).expect("a message can be decoded");

@@ -87,6 +87,7 @@ impl Worker for Thread {
 
 impl World {
     pub(super) fn queue_job(&mut self, node: NodeId, job: Job) {
+        self.totals.jobs += 1;
         let longest = pick(&mut self.rng, &[50, 50, 50, 500, 5_000]);
         let delay = self.rng.u64(..longest) + self.slowness(node);
         self.linger(delay, Happening::Work(node, job));

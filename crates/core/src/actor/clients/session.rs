@@ -353,7 +353,7 @@ impl Session {
             self.unread.end_round();
         }
         (self.holder, self.is_deserted) = (by, false);
-        self.sending = Sending::granted(window, self.unread.bytes(feed));
+        self.take_window(feed, window);
         if wanted != Wanted::Nothing && self.is_early() {
             // Its holder goes on asking, until its introduction.
             return true;
@@ -365,6 +365,10 @@ impl Session {
         self.tell(feed, self.attached(feed, watches_presence), out);
         self.tell_if_closed(feed, out);
         true
+    }
+
+    pub(in crate::actor) fn take_window(&mut self, feed: &Feed, window: usize) {
+        self.sending = Sending::granted(window, self.unread.bytes(feed));
     }
 
     /// Sends again what comes after `delivered`, and says which numbers were replaced. Returns whether some had no room.

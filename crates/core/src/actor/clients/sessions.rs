@@ -84,7 +84,7 @@ impl Sessions {
 
     /// The subject of each open session of a player. Whoever holds an old token must not use up the
     /// sessions of a good one.
-    pub(in crate::actor) fn players(&self) -> impl Iterator<Item = &str> {
+    fn players(&self) -> impl Iterator<Item = &str> {
         let open = self.all.values().filter(|it| it.is_open() && !it.rights.has_expired_token);
         open.filter(|it| !it.client.backend).map(|it| it.client.subject.as_str())
     }

@@ -103,6 +103,10 @@ impl Letters {
         self.inlets.is_empty() && self.outlets.is_empty()
     }
 
+    pub(in crate::actor) fn len(&self) -> usize {
+        self.inlets.len() + self.outlets.len()
+    }
+
     pub(in crate::actor) fn has_outlets(&self) -> bool {
         !self.outlets.is_empty()
     }

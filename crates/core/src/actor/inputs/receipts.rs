@@ -32,6 +32,10 @@ impl Receipts {
         self.orders.is_empty() && self.asks.is_empty()
     }
 
+    pub(in crate::actor) fn len(&self) -> usize {
+        self.orders.len() + self.asks.len()
+    }
+
     pub(in crate::actor) fn note_letter(
         &mut self,
         from: &Address,

@@ -9,10 +9,12 @@ use rustc_hash::FxHashSet;
 
 use super::interim::{Interim, Outlet};
 use super::run::Run;
-use super::turn::{Entry, Input};
+use super::turn::Entry;
 use crate::actor::clients::sessions::Sessions;
 use crate::actor::image::state::GameRunner;
-use crate::actor::{Actor, Draft, Hold, Inquiry, LetterRoom, Retained, Setup, Shed, UnsavedTurns};
+use crate::actor::{
+    Actor, Ageing, Draft, Hold, Inquiry, LetterRoom, Retained, Setup, Shed, UnsavedTurns,
+};
 use crate::api::access::SubjectId;
 use crate::api::actors::{OrderedRemedy, Remedy};
 use crate::api::errors::{DataError, Halt};
@@ -511,30 +513,11 @@ impl Actor {
         if self.runtime.sessions.age_absent(setup.sweep_ms) {
             encode_into(&mut report.entries, &Entry::Aged(setup.sweep_ms));
         }
-        let joining = self.mailbox.joining();
-        self.runtime.sessions.ask_for_releases(setup, &self.runtime.address, &mut report.outputs);
-        let inputs = self.runtime.sessions.sweep(
-            setup,
-            &self.runtime.address,
-            &joining,
-            &mut report.outputs,
-        );
-        self.mailbox.take_findings(inputs);
+        let ageing =
+            Ageing { time: run.time, steady_time: run.terms.steady_time, is_idle: chores.rest };
+        self.age(setup, ageing, &mut report.outputs);
         self.runtime.sessions.line_up_introductions();
-        report.sessions.extend(self.runtime.sessions.players().map(SubjectId::of));
+        report.sessions.extend(self.players());
         self.shed_slow_clients(run, chores.shed);
-        let patience = setup.sweeps_to_expire;
-        let idle_for = if chores.rest && !self.runtime.sessions.any_open() { 0 } else { patience };
-        self.runtime.receipts.sweep(setup, run.time, run.terms.steady_time);
-        self.runtime.refusals.sweep(setup, &joining);
-        self.runtime.letters.age_doubts(setup.sweeps_to_attach);
-        if !setup.keeps_closed_streams {
-            self.runtime.letters.age_closed(setup, 1, run.time);
-        }
-        let idle = self.runtime.letters.sweep(idle_for);
-        self.mailbox.from_within.extend(idle.into_iter().map(Input::CloseStream));
-        if self.mailbox.is_unused() {
-            self.mailbox = Default::default();
-        }
     }
 }

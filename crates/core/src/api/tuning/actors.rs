@@ -21,6 +21,8 @@ pub(crate) const BYTES_BETWEEN_LOOKS: (usize, usize) = (16 << 10, 64);
 pub(crate) const SPARE_MARKS: usize = 16;
 /// Every actor is looked at once in a sweep, and sessions expire after so many sweeps.
 pub(crate) const LONGEST_SWEEP: Duration = secs(5);
+/// An actor with more sessions, streams and receipts than this is aged in a visit, which the event loop needn't wait for.
+pub(crate) const AGED_IN_PLACE: usize = 512;
 /// Sweeps are shorter if a session would otherwise expire after fewer than this many.
 pub(crate) const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
 /// A rewind is delivered under a multiple of this, so that two numbers show whether one lies between
@@ -30,8 +32,10 @@ pub(crate) const REWIND_NUMBERS: u64 = 1 << 32;
 pub(crate) const INSTIGATED_STEPS: u8 = 8;
 /// If all holders of a shard's sessions attach within this time of its arrival, nobody is waited for.
 pub(crate) const TIME_TO_NAME_HOLDERS: Duration = secs(1);
-/// After a handoff, the channels that wait for nothing attach over this time.
+/// After a handoff, the idle channels that no digest settles attach over this time.
 pub(crate) const IDLE_ATTACHES: Duration = TIME_TO_NAME_HOLDERS.checked_div(2).unwrap();
+/// A digest waits this long for its actors to be idle.
+pub(crate) const DIGEST_PATIENCE: Duration = super::ms(50);
 /// A member that says that its mail waits, or that its answer to an announcement is in the mail, is waited for
 /// this much longer. It is
 /// asked again within half of that.

@@ -7,7 +7,7 @@ use crate::api::access::Rate;
 
 variable! {
     Gateway:
-    /// An idle session is attached again this often within its timeout, which keeps it alive.
+    /// An actor is told this often within the `session_timeout` that an idle session is still here.
     refreshes_per_timeout: u32 = 3, drawn from 3 => 8;
     /// How many other nodes a client is told of.
     doors_named: usize = 4, drawn from 2 => 6;
@@ -17,6 +17,10 @@ variable! {
     reminders_per_tick: usize = 500, drawn from 1 => 500;
 }
 
+/// A round of those refreshes has so many steps, and each owner has one of them. It is a power of two.
+pub(crate) const STEPS_PER_REFRESH: u32 = 16;
+/// The owner's event loop takes a whole digest at once.
+pub(crate) const CHANNELS_PER_DIGEST: usize = 128;
 /// How many channels a player's connection may have open.
 pub(crate) const PLAYER_CHANNELS: usize = 64;
 /// How many a backend's may.

@@ -88,3 +88,21 @@ fn a_view_that_is_behind_again_leaves_the_next_room_to_the_deliveries() {
     let download = it.connection().channels[&channel].download;
     assert!(matches!(download, Download::Attaching { reserved: 1.., .. }), "{download:?}");
 }
+
+#[test]
+fn the_answer_to_a_digest_spares_only_the_channels_that_match() {
+    let it = &mut idle();
+    it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
+    it.gateway.spare_attaches(Round(1), &[1]);
+    assert_eq!([100, 100, 400].map(|ms| attaches_after(it, ms)), [0, 1, 0]);
+}
+
+#[test]
+fn a_refresh_whose_digest_gets_no_answer_attaches() {
+    let it = &mut idle();
+    let attaches = (0..45).map(|_| {
+        it.gateway.refresh(&mut it.cx);
+        attaches_after(it, 1000)
+    });
+    assert_eq!(attaches.sum::<usize>(), 4);
+}

@@ -232,6 +232,13 @@ impl Actors {
         self.make_ready(id);
     }
 
+    /// Counts anew what an actor holds, which has changed without a visit.
+    pub(in crate::host) fn recount(&mut self, cx: &Context, id: ActorId) -> &Slot {
+        let slot = self.by_id.get_mut(&id).expect("it is awake");
+        self.credit.count(cx, slot);
+        slot
+    }
+
     /// Gives back what the actors of a shard have drawn, once its target runs them. Their copies here never
     /// empty their mailboxes, and stay for as long as the directory is late.
     pub(in crate::host) fn return_credit(&mut self, range: Range) {

@@ -50,6 +50,11 @@ impl Ledger {
         }
     }
 
+    /// Whether it counts anything for this actor.
+    pub(in crate::host) fn has(&self, id: ActorId) -> bool {
+        self.actors.contains_key(&id)
+    }
+
     pub(super) fn forget(&mut self, id: ActorId) {
         self.set(id, Retained::default());
         self.waiting.remove(&id);

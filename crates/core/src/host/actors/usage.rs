@@ -63,6 +63,11 @@ impl Usage {
         }
     }
 
+    /// A sweep that finds the actor idle counts as a visit that took no time.
+    pub(in crate::host) fn note_pause(&mut self) {
+        self.note_visit(&Report::default(), Lane::Quick, false);
+    }
+
     /// Its next turn may hang too, so a shard that is closing lets it begin none.
     pub(in crate::host) fn note_given_up(&mut self) {
         self.was_given_up = true;

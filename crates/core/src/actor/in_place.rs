@@ -1,0 +1,155 @@
+//! What the event loop does to an idle actor in place, without a visit.
+//!
+//! None of this runs the game's code or logs anything. Each step first checks that a visit would do no more
+//! than it does, and otherwise changes nothing and leaves the work to a visit.
+
+use super::clients::session::{Contact, Holder, Session};
+use super::clients::sessions::Sessions;
+use super::turns::turn::Input;
+use super::{Actor, Report, Setup};
+use crate::api::access::SubjectId;
+use crate::api::client::Presence;
+use crate::api::tuning::actors::AGED_IN_PLACE;
+use crate::api::tuning::turns::SMALL_BYTES;
+use crate::ids::NodeId;
+use crate::mail::{Envelope, IdleChannel, Mail, Outgoing, SessionMail};
+use crate::time::WallTime;
+
+/// What a sweep tells an actor.
+#[derive(Clone, Copy)]
+pub(crate) struct Ageing {
+    pub(crate) time: WallTime,
+    pub(crate) steady_time: WallTime,
+    /// Whether it has run no handler for so long that it may sleep.
+    pub(crate) is_idle: bool,
+}
+
+impl Actor {
+    /// Whether its next sweep has nothing to log, to measure or to find out, and is quick.
+    pub(crate) fn may_age_in_place(&self, setup: &Setup) -> bool {
+        let (runtime, Sessions { all, feed, .. }) = (&self.runtime, &self.runtime.sessions);
+        let allowance = setup.tuning.credit.session_allowance_bytes;
+        let is_calm = |it: &Session| {
+            let is_heard = it.is_attached()
+                && it.silent_ms + setup.ms_of(1) <= setup.ms_of(setup.sweeps_to_expire) / 2
+                && !setup.dead.contains(&it.holder.node)
+                && !setup.recently_dead.contains(&it.holder.node);
+            (!it.is_open() || (is_heard && it.is_known_as_present()))
+                && it.deferred == 0
+                && it.unread.bytes(feed) <= allowance
+        };
+        runtime.is_taken_over
+            && !runtime.runs_ahead
+            && self.parked() == 0
+            && self.mailbox.is_unused()
+            && all.len() + runtime.letters.len() + runtime.receipts.len() <= AGED_IN_PLACE
+            && all.values().all(|it| is_calm(it))
+    }
+
+    /// Ages all but its absent sessions by one sweep. What that finds waits in the mailbox.
+    pub(crate) fn age(&mut self, setup: &Setup, ageing: Ageing, out: &mut Vec<Outgoing>) {
+        let (runtime, joining) = (&mut self.runtime, self.mailbox.joining());
+        runtime.sessions.ask_for_releases(setup, &runtime.address, out);
+        let inputs = runtime.sessions.sweep(setup, &runtime.address, &joining, out);
+        self.mailbox.take_findings(inputs);
+        runtime.sessions.trim_feed();
+        runtime.receipts.sweep(setup, ageing.time, ageing.steady_time);
+        runtime.refusals.sweep(setup, &joining);
+        runtime.letters.age_doubts(setup.sweeps_to_attach);
+        if !setup.keeps_closed_streams {
+            runtime.letters.age_closed(setup, 1, ageing.time);
+        }
+        let may_sleep = ageing.is_idle && !runtime.sessions.any_open();
+        let idle = runtime.letters.sweep(if may_sleep { 0 } else { setup.sweeps_to_expire });
+        self.mailbox.from_within.extend(idle.into_iter().map(Input::CloseStream));
+        if self.mailbox.is_unused() {
+            self.mailbox = Default::default();
+        }
+    }
+
+    /// The player of each session that counts against one.
+    pub(crate) fn players(&self) -> impl Iterator<Item = SubjectId> {
+        let open = self.runtime.sessions.all.values().filter(|it| it.is_open());
+        open.filter(|it| !it.rights.has_expired_token).filter_map(|it| it.player())
+    }
+
+    /// Whether a rest would free its instance, which it does only if that is quick to load.
+    pub(crate) fn would_unload(&self) -> bool {
+        self.is_loaded() && self.state.most_bytes <= SMALL_BYTES
+    }
+
+    /// Whether what it retains for its clients is to be measured, which takes a visit.
+    pub(crate) fn is_due_a_look(&self) -> bool {
+        self.runtime.sessions.is_due_a_look()
+    }
+
+    /// Whether this mail only lets it forget letters or deliveries, and no input waits for that.
+    pub(crate) fn is_only_relieved_by(&self, mail: &Mail) -> bool {
+        match *mail {
+            Mail::LettersRan { .. } => self.parked() == 0,
+            Mail::Session(id, binding, SessionMail::Received(_)) => (self.runtime.sessions.get(id))
+                .is_some_and(|it| it.binding == binding && it.held_back_ask.is_none()),
+            _ => false,
+        }
+    }
+
+    /// Takes such mail. Returns the letters that have room to go now.
+    pub(crate) fn take_relief(
+        &mut self,
+        setup: &Setup,
+        envelope: Envelope,
+        time: WallTime,
+    ) -> Vec<Outgoing> {
+        let mut report = Report::default();
+        self.note_time(time);
+        self.receive(setup, envelope, &mut report);
+        report.outputs
+    }
+
+    /// Has the effect of an attach from this `holder`, if that would change nothing in the log and tell the
+    /// gateway nothing new. Returns whether that is so.
+    pub(crate) fn attach_in_place(
+        &mut self,
+        setup: &Setup,
+        holder: NodeId,
+        channel: &IdleChannel,
+    ) -> bool {
+        let runtime = &mut self.runtime;
+        if !runtime.is_taken_over && !self.fallback.is_empty() {
+            return false;
+        }
+        runtime.take_over(setup);
+        let (id, by) = (channel.session, Holder { node: holder, epoch: channel.epoch });
+        let Sessions { all, feed, .. } = &runtime.sessions;
+        let matches = all.get(&id).is_some_and(|it| {
+            (it.binding, it.holder) == (channel.binding, by)
+                && (it.taken(), it.ran) == (channel.ack, channel.ack)
+                && it.unread.last_seq(feed) == channel.delivered
+                && it.is_known_as_present()
+                && it.contact != Contact::Missed
+                && it.held_back_ask.is_none()
+                && !it.is_deserted
+                && !it.is_revoked(setup)
+        });
+        if !matches || (runtime.watches_presence && !channel.is_watched) {
+            return false;
+        }
+        if runtime.sessions.hear(id, channel.received) {
+            runtime.sessions.go_on_after_confirmation(id, setup, &mut Report::default());
+        }
+        runtime.sessions.with(id, |session, feed| {
+            session.meet_holder(feed, setup);
+            session.rights.has_expired_token = channel.has_expired_token;
+            session.take_window(feed, channel.window as usize);
+        });
+        true
+    }
+}
+
+impl Session {
+    /// Whether it is open, and its gateway, its actor and the game all take its client for present.
+    fn is_known_as_present(&self) -> bool {
+        [Some(self.presence()), Some(self.last_announced), self.belief()]
+            == [Some(Presence::Present); 3]
+    }
+}

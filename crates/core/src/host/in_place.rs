@@ -1,0 +1,135 @@
+//! Sweeps, confirmations and digests, which an idle actor mostly takes without a visit.
+
+use super::Host;
+use crate::actor::Ageing;
+use crate::api::tuning::actors::DIGEST_PATIENCE;
+use crate::context::Context;
+use crate::ids::{ActorId, NodeId};
+use crate::log::Log;
+use crate::mail::{Envelope, IdleChannel, Outgoing};
+use crate::peer::{Announcement, Round, Traffic};
+use crate::time::Instant;
+
+/// A gateway's digest, which is compared with the sessions one channel after the other.
+pub(super) struct Digest {
+    gateway: NodeId,
+    round: Round,
+    channels: Vec<IdleChannel>,
+    /// How many have been compared, and the places of those that must attach all the same.
+    compared: usize,
+    others: Vec<usize>,
+    /// Until then it waits for an actor that is busy, or whose shard is about to open.
+    patient_until: Instant,
+}
+
+impl Host {
+    /// Whether the actor could run turns, and has nothing to do.
+    fn is_idle(&self, cx: &Context, log: &Log, id: ActorId) -> bool {
+        self.actors.get(id).is_some_and(|slot| slot.idle_actor().is_some() && !slot.has_work())
+            && self.shards.runs(id)
+            && super::visits::may_run(cx, log)
+    }
+
+    /// Ages an actor by one sweep, unless that needs a visit. Returns whether it did.
+    pub(super) fn age_in_place(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        id: ActorId,
+        is_idle: bool,
+    ) -> bool {
+        if self.actors.retention.has(id) || !self.is_idle(cx, log, id) {
+            return false;
+        }
+        let slot = self.actors.get_mut(id).expect("it is idle");
+        let Some(actor) = slot.actor.as_mut().filter(|it| it.may_age_in_place(&self.setup)) else {
+            return false;
+        };
+        let (time, steady_time) = (cx.clock.time().max(actor.time()), cx.clock.steady_time());
+        let mut outputs = Vec::new();
+        actor.age(&self.setup, Ageing { time, steady_time, is_idle }, &mut outputs);
+        self.rates.count_sessions(actor.players());
+        slot.usage.note_pause();
+        self.finish_in_place(cx, log, id, outputs);
+        true
+    }
+
+    /// Has an actor take a confirmation of its letters or deliveries. Other mail is given back.
+    pub(super) fn confirm_in_place(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        envelope: Envelope,
+    ) -> Option<Envelope> {
+        let id = envelope.to;
+        if !envelope.mail.is_a_confirmation() || !self.is_idle(cx, log, id) {
+            return Some(envelope);
+        }
+        let actor = self.actors.get_mut(id).and_then(|slot| slot.actor.as_mut());
+        let Some(actor) = actor.filter(|it| it.is_only_relieved_by(&envelope.mail)) else {
+            return Some(envelope);
+        };
+        let outputs = actor.take_relief(&self.setup, envelope, cx.clock.time());
+        if actor.is_due_a_look() {
+            self.actors.make_ready(id);
+        }
+        self.finish_in_place(cx, log, id, outputs);
+        self.resends.catch_up(parts!(self, cx, log), id);
+        self.storage.note_if_idle(parts!(self, cx, log), id);
+        None
+    }
+
+    pub(crate) fn take_digest(
+        &mut self,
+        cx: &Context,
+        (gateway, round): (NodeId, Round),
+        channels: Vec<IdleChannel>,
+    ) {
+        let (compared, others, patient_until) = (0, Vec::new(), cx.after(DIGEST_PATIENCE));
+        self.digests.push(Digest { gateway, round, channels, compared, others, patient_until });
+    }
+
+    pub(super) fn answer_digests(&mut self, cx: &mut Context, log: &Log) {
+        for mut digest in std::mem::take(&mut self.digests) {
+            if self.compare(cx, log, &mut digest) {
+                let answer = Announcement::Digested(digest.round, digest.others);
+                cx.send(digest.gateway, Traffic::Announcement(answer));
+            } else {
+                self.digests.push(digest);
+            }
+        }
+    }
+
+    /// Returns whether it has come to the end.
+    fn compare(&mut self, cx: &Context, log: &Log, digest: &mut Digest) -> bool {
+        while let Some(channel) = digest.channels.get(digest.compared) {
+            let (id, mut matches) = (channel.actor, false);
+            if self.is_idle(cx, log, id) {
+                let actor = self.actors.get_mut(id).and_then(|it| it.actor.as_mut());
+                let actor = actor.expect("it is idle");
+                matches = actor.attach_in_place(&self.setup, digest.gateway, channel);
+                if actor.is_due_a_look() || actor.waiting() > 0 {
+                    self.actors.make_ready(id);
+                }
+            } else if self.actors.get(id).is_some() && !cx.is_past(digest.patient_until) {
+                return false;
+            }
+            digest.others.extend((!matches).then_some(digest.compared));
+            digest.compared += 1;
+        }
+        true
+    }
+
+    fn finish_in_place(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        id: ActorId,
+        mut outputs: Vec<Outgoing>,
+    ) {
+        let slot = self.actors.recount(cx, id);
+        if let Some(shard) = self.shards.get(id).filter(|_| !outputs.is_empty()) {
+            log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
+        }
+    }
+}

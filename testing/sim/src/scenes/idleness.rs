@@ -1,0 +1,81 @@
+//! What idle players and actors cost, counted in workers' jobs and in mail between nodes.
+
+use std::time::Duration;
+
+use super::stage::{SAVED, Seat, tell_with};
+use crate::Plan;
+use crate::agenda::{Micros, SECOND};
+use crate::check::{Input, Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::world::World;
+
+const ACTORS: u32 = 24;
+
+fn with_many_actors(plan: &mut Plan) {
+    plan.actors = ACTORS;
+    plan.config.sleep_after = Duration::from_secs(2);
+}
+
+impl World {
+    /// Seats players at these actors in turn, and waits until all that follows from that is over.
+    fn fill(&mut self, actors: impl Iterator<Item = u32>) -> Result<Vec<Seat>, Violation> {
+        let seats = actors.map(|actor| self.sit(actor)).collect();
+        self.run_for(10 * SECOND)?;
+        seats
+    }
+
+    /// The jobs and the mail of a `deed`, and of the `span` after it.
+    fn cost_of(
+        &mut self,
+        span: Micros,
+        deed: impl FnOnce(&mut Self) -> Verdict,
+    ) -> Result<(u64, u64), Violation> {
+        let (jobs, mail) = (self.totals.jobs, self.totals.mail);
+        deed(self)?;
+        self.run_for(span)?;
+        Ok((self.totals.jobs - jobs, self.totals.mail - mail))
+    }
+}
+
+#[test]
+fn idle_sessions_cost_no_visit_and_one_digest_for_each_pair_of_nodes_in_a_round() {
+    tell_with(with_many_actors, |world| {
+        for actor in 0..ACTORS {
+            world.place(actor, actor as usize % 5)?;
+        }
+        let seats = world.fill((0..ACTORS).cycle().take(200))?;
+        let (jobs, mail) = world.cost_of(120 * SECOND, |_| Ok(()))?;
+        ensure!(jobs == 0 && mail <= 3 * 5 * 4, Progress, "{jobs} jobs and {mail} frames");
+        let is_news = |it: &Input| matches!(it, Input::Doubt(_) | Input::Away(_) | Input::Leave(_));
+        let has_news = world.history().any_turn(|turn| is_news(&turn.input));
+        ensure!(!has_news, Undisturbed, "an actor has missed an idle client");
+        seats.into_iter().try_for_each(|seat| world.ask(seat, Deed::Nothing))
+    });
+}
+
+#[test]
+fn few_idle_channels_attach_after_a_move_and_all_get_the_next_broadcast() {
+    tell_with(with_many_actors, |world| {
+        world.place(SAVED, 0)?;
+        let seats = world.fill([SAVED; 100].into_iter())?;
+        let (_, mail) = world.cost_of(5 * SECOND, |world| world.place(SAVED, 1))?;
+        ensure!(mail < 40, Progress, "the move took {mail} frames of mail");
+        world.ask(seats[0], Deed::Broadcast)
+    });
+}
+
+#[test]
+fn the_confirmation_of_a_letter_costs_no_visit() {
+    let without_checkpoints = |plan: &mut Plan| {
+        plan.config.sleep_after = Duration::from_secs(60);
+        plan.config.checkpoint_interval = Duration::from_secs(60);
+    };
+    tell_with(without_checkpoints, |world| {
+        let seats = world.fill([SAVED, 3].into_iter())?;
+        let tell = || Deed::Tell(3, Box::new(Deed::Nothing));
+        world.cost_of(SECOND, |world| world.ask(seats[0], tell()))?;
+        let (jobs, _) = world.cost_of(SECOND, |world| world.ask(seats[0], tell()))?;
+        ensure!(jobs == 2, Progress, "two turns took {jobs} jobs");
+        Ok(())
+    });
+}
