@@ -7,7 +7,7 @@ use crate::{cluster::Cluster, failure::Failure, output::Output};
 
 #[derive(Args)]
 pub(crate) struct AcceptStore {
-    /// The nodes of which `decant status` says that their object store lacks their last checkpoint
+    /// All nodes of the cluster, also those of which `decant status` says nothing
     #[arg(required = true)]
     nodes: Vec<String>,
 }

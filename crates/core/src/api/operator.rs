@@ -62,7 +62,7 @@ pub enum Command {
     /// next run, or deletes that after an uncordon. Replies once that is done.
     KeepCordon,
     /// Has this node use an object store that lacks its last checkpoint, and store its awake actors there anew.
-    /// It does nothing if the store has that checkpoint.
+    /// It stores them anew in any case, since some may have come from a node whose checkpoint is lost.
     AcceptStore,
     /// Cancels or ends a drain, so that the node takes its share again.
     Uncordon,

@@ -119,9 +119,8 @@ impl Node {
             }
             Command::SetClock => return self.clock_writes.set_clock(cx, ticket),
             Command::AcceptStore => {
-                if self.proof.accept_store(cx) {
-                    self.host.store_all_anew();
-                }
+                self.proof.accept_store(cx);
+                self.host.store_all_anew();
             }
             Command::KeepCordon => {
                 self.keep_cordon(ticket);

@@ -199,6 +199,47 @@ fn an_operator_accepts_a_stale_copy_and_the_awake_actors_are_stored_there_anew()
     });
 }
 
+/// The second node accepts first, so nothing but the move can have it store the first node's actor anew.
+#[test]
+fn an_awake_actor_that_leaves_a_stale_node_rests_on_no_lost_object() {
+    tell_with(three_nodes, |world| {
+        let seats = lead_all_to_a_stale_copy(world, true)?;
+        world.ask(seats[0], Deed::Nothing)?;
+        (0..3).try_for_each(|host| world.await_problem(host, LACKS_ITS_CHECKPOINT))?;
+        world.objects.lose_the_original();
+        (1..3).for_each(|host| world.order(host, Command::AcceptStore));
+        world.place(0, 1)?;
+        world.order(0, Command::AcceptStore);
+        world.run_for(A_ROUND)?;
+        world.power_off(1)?;
+        world.start(1);
+        world.ask(seats[0], Deed::Nothing)
+    });
+}
+
+/// The copy has the last checkpoint of the actor's new node, so that node is never stale.
+#[test]
+fn nor_does_one_that_has_left_before_its_node_noticed() {
+    tell_with(three_nodes, |world| {
+        world.place(SAVED, 0)?;
+        let seat = world.sit_at(2, SAVED)?;
+        world.run_for(A_ROUND)?;
+        let copy = world.objects.copy();
+        world.ask(seat, Deed::Resize(5000))?;
+        world.run_for(A_ROUND)?;
+        world.objects.share_copy(&[0, 1, 2], copy);
+        world.objects.swapped = vec![0, 1, 2];
+        world.place(SAVED, 1)?;
+        world.await_problem(0, LACKS_ITS_CHECKPOINT)?;
+        world.objects.lose_the_original();
+        (0..3).for_each(|host| world.order(host, Command::AcceptStore));
+        world.run_for(A_ROUND)?;
+        world.power_off(1)?;
+        world.start(1);
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
 #[test]
 fn a_node_that_is_alone_on_a_stale_copy_gives_its_actors_up() {
     tell(|world| {

@@ -44,14 +44,11 @@ impl LastIndex {
         Some(Warning::StaleStore { key: self.lacking(cx)? })
     }
 
-    /// Returns whether the store lacked the index.
-    pub(super) fn give_up(&mut self, cx: &mut Context) -> bool {
-        let was_stale = cx.store.is_stale();
-        if was_stale {
+    pub(super) fn give_up(&mut self, cx: &mut Context) {
+        if cx.store.is_stale() {
             self.given_up = self.index;
             self.follow(cx, None);
         }
-        was_stale
     }
 
     /// Returns whether it has just found the index lacking.

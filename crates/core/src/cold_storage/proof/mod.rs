@@ -163,9 +163,9 @@ impl Proof {
         self.looker.problem(cx)
     }
 
-    /// Has the node use a store that lacks its last index. Returns whether the store does.
-    pub(crate) fn accept_store(&mut self, cx: &mut Context) -> bool {
-        self.last_index.give_up(cx)
+    /// Has the node use a store that lacks its last index.
+    pub(crate) fn accept_store(&mut self, cx: &mut Context) {
+        self.last_index.give_up(cx);
     }
 
     /// Takes in a peer's last object, and the one that it named `before`. One that it has only just written

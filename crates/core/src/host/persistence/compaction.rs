@@ -64,7 +64,7 @@ impl Storage {
         }
     }
 
-    pub(super) fn upload_anew(&mut self, id: ActorId, slot: &mut Slot) {
+    pub(in crate::host) fn upload_anew(&mut self, id: ActorId, slot: &mut Slot) {
         if slot.image.is_loaded() {
             self.checkpoints.before_change(id, slot);
             slot.image.leave_place();
