@@ -104,7 +104,7 @@ impl Node {
         if holds_an_effect {
             return Ok(());
         }
-        // One that names the ended life stops nothing, and the actor's node removes it in any case.
+        // One that names the ended life stops nothing.
         let is_harmless = listed.is_some_and(|it| it.life().is_some());
         self.lift_quarantine(actor, order).await.or_else(|why| is_harmless.then_some(()).ok_or(why))
     }
