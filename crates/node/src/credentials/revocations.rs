@@ -23,7 +23,11 @@ const FILE: &str = "revoked";
 /// The credentials with which a node starts.
 pub(crate) fn load_secrets(config: &Config) -> Result<Secrets, ConfigError> {
     let secrets = Secrets::load(config)?;
-    let kept = read(&config.data_dir).map_err(|why| ConfigError::key("data_dir", why))?;
+    let kept = read(&config.data_dir).map_err(|why| {
+        let advice = "check that `revoked.keys` is whole, and then delete that copy";
+        let problem = format!("can't read its file `{FILE}`, a copy of the revoked keys: {why}");
+        ConfigError::key("data_dir", format!("{problem}; {advice}"))
+    })?;
     Ok(secrets.also_revoking(&kept))
 }
 
