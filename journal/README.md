@@ -11,6 +11,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Deletion](deletion.md): which messages create an actor, and a mark that keeps one deleted.
 - [Calls, jobs and exports](calls-jobs-exports.md): building them from ordinary actors, remedies and a backup's cut.
 - [Settling orders](settling-orders.md): why an order's actor decides its outcome, and no wait does.
+- [A second look at the loss fixes](testing-the-loss-fixes.md): what a tester tried, and the three faults that it found.
 - [Quarantines and lives](quarantines-and-lives.md): why a quarantine names the life that hung.
 - [Final failures](final-failures.md): why a call's failure is kept under its key.
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead. *Partly superseded.*
