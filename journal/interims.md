@@ -32,7 +32,7 @@ cores 06a217cc had 96 ms, and `release` 52 ms, so there was no regression.
 A visit in the slow lane hands in its finished turns about once a millisecond (`crates/core/src/actor/interim.rs`). The host logs them and holds their outputs for the commit, as at a
 visit's end. [We had thought](turn-costs.md#what-failed-or-wasnt-built) that credit, resends, snapshots and the fence forbid this. They forbid only taking mail. All of them still wait for the actor to come home.
 
-- **An interim is one piece of the log at most,** so it is never queued, and can't be overtaken. Once more has gathered, the rest goes with the visit's end.
+- **An interim is one piece of the log at most,** so it is never queued, and can't be overtaken. [It may now have 1 MB.](wide-turns.md) Once more has gathered, the rest goes with the visit's end.
 - **Some visits have none:** those of an actor that runs ahead, has ended or has yet to start, and those with a remedy or an effect.
 - **It doesn't wake the loop.** A wake-up is a system call on a core with nothing to spare, and the loop of such an actor makes a pass for its mail anyway.
 - **An actor that is behind gets its longest slice at once,** since a long visit no longer holds answers back.

@@ -473,6 +473,7 @@ fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
         terms: super::Terms {
             steady_time: WallTime(0),
             room_in_the_log: usize::MAX,
+            is_log_behind: false,
             was_taken_back: false,
             room_for_letters: super::LetterRoom { usual: 0, least: 0, laggards: Vec::new() },
             room_to_linger: usize::MAX,

@@ -45,7 +45,7 @@ impl Host {
             if is_in_burst || !log.has_room_for_bulk() || log.has_exhausted_a_disk() {
                 return self.writes.fallbacks.push_front((visit, entry));
             }
-            self.write_whole(log, id, &entry);
+            self.write_at_once(log, id, entry);
         }
     }
 }

@@ -10,7 +10,6 @@ use super::Host;
 use super::actors::State;
 use super::writes::{Then, size_class};
 use crate::actor::{Interim, Report};
-use crate::api::work::JobId;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
@@ -23,45 +22,62 @@ struct Sort {
     size_class: u32,
 }
 
+/// A visit's result, or a part of it.
+pub(super) enum Part {
+    Interim(Interim),
+    Report(Box<Report>),
+}
+
+impl Part {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Interim(interim) => interim.entries.len(),
+            Self::Report(report) => report.entries.len(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Results {
-    /// No line is empty.
-    lines: BTreeMap<Sort, VecDeque<(ActorId, Box<Report>)>>,
-    /// The first turns of visits that go on, which now wait for the rest.
-    interims: BTreeMap<JobId, Interim>,
+    /// Each actor that waits is in the line of its first part. No line is empty.
+    lines: BTreeMap<Sort, VecDeque<ActorId>>,
+    /// The parts are never joined, since the log takes large entries more slowly than small ones.
+    parts: BTreeMap<ActorId, VecDeque<Part>>,
     /// What was let into the log since a disk has been short of room.
     overdrawn_bytes: usize,
 }
 
 impl Results {
     pub(super) fn any_in(&self, range: Range) -> bool {
-        self.lines.values().flatten().any(|(id, _)| range.contains(*id))
+        self.parts.range(range.first..=range.last).next().is_some()
     }
 
     pub(super) fn cancel(&mut self, range: Range) -> impl Send + use<> {
-        let mut cancelled = Vec::new();
         self.lines.retain(|_, line| {
-            let (gone, kept): (VecDeque<_>, _) =
-                line.drain(..).partition(|it| range.contains(it.0));
-            cancelled.push(gone);
-            *line = kept;
+            line.retain(|id| !range.contains(*id));
             !line.is_empty()
         });
-        cancelled
+        Vec::from_iter(self.parts.extract_if(range.first..=range.last, |_, _| true))
     }
 
-    /// Puts the turns that have waited before the rest of their visit.
-    pub(super) fn complete(&mut self, job: JobId, report: &mut Report) {
-        if let Some(Interim { entries, outputs }) = self.interims.remove(&job) {
-            report.entries.splice(..0, entries);
-            report.outputs.splice(..0, outputs);
-            report.leaves_early = false;
-        }
+    fn first_bytes(&self, sort: Sort) -> usize {
+        self.parts[&self.lines[&sort][0]][0].bytes()
     }
 
-    pub(super) fn give_up(&mut self, job: JobId) {
-        self.interims.remove(&job);
+    /// Takes the first actor out of a line, with its first part.
+    fn pop(&mut self, sort: Sort) -> (ActorId, Part) {
+        let id = pop_from(&mut self.lines, sort);
+        (id, pop_from(&mut self.parts, id))
     }
+}
+
+fn pop_from<K: Ord, T>(queues: &mut BTreeMap<K, VecDeque<T>>, key: K) -> T {
+    let queue = queues.get_mut(&key).expect("it has a queue");
+    let first = queue.pop_front().expect("no queue is empty");
+    if queue.is_empty() {
+        queues.remove(&key);
+    }
+    first
 }
 
 impl Host {
@@ -69,58 +85,42 @@ impl Host {
         !self.results.lines.is_empty()
     }
 
-    /// Returns the first turns of a visit, if they may be logged now.
-    pub(super) fn admit_interim(
-        &mut self,
-        cx: &Context,
-        log: &Log,
-        job: JobId,
-        mut interim: Interim,
-    ) -> Option<Interim> {
-        let sort = Sort { may_wait_for_the_store: true, size_class: 0 };
-        if let Some(earlier) = self.results.interims.get_mut(&job) {
-            earlier.entries.append(&mut interim.entries);
-            earlier.outputs.append(&mut interim.outputs);
-        } else if self.may_skip_the_line(cx, log, sort, interim.entries.len()) {
-            return Some(interim);
-        } else {
-            self.results.interims.insert(job, interim);
+    /// Logs a part of a visit's result, now or once there is room. The report finishes the visit.
+    pub(super) fn log_part(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, part: Part) {
+        let (sort, bytes) = (self.sort_of(id, &part), part.bytes());
+        let is_first = !self.results.parts.contains_key(&id);
+        if is_first && (bytes == 0 || self.may_skip_the_line(cx, log, sort, bytes)) {
+            return self.write_part(cx, log, id, part);
         }
-        None
+        if is_first {
+            self.results.lines.entry(sort).or_default().push_back(id);
+        }
+        if let Part::Report(_) = part {
+            self.actors.enter(id, State::Writing);
+        }
+        self.actors.get_mut(id).expect("it is in a visit").usage.has_waited_for_the_log = true;
+        self.results.parts.entry(id).or_default().push_back(part);
     }
 
-    /// Logs a visit's entries and finishes it, now or once there is room.
-    pub(super) fn log_report(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        id: ActorId,
-        report: Box<Report>,
-    ) {
-        let bytes = report.entries.len();
+    fn sort_of(&self, id: ActorId, part: &Part) -> Sort {
         // A real-time actor has shown these turns already, and an operator's order expires.
         let has_run_ahead = self.actors.get(id).is_some_and(|slot| slot.unsaved.is_some());
-        let may_wait_for_the_store = !has_run_ahead && !report.was_treated;
-        let sort = Sort { may_wait_for_the_store, size_class: size_class(bytes) };
-        if bytes == 0 || self.may_skip_the_line(cx, log, sort, bytes) {
-            return self.write_report(cx, log, id, report);
-        }
-        self.actors.enter(id, State::Writing);
-        self.results.lines.entry(sort).or_default().push_back((id, report));
+        let was_treated = matches!(part, Part::Report(report) if report.was_treated);
+        let may_wait_for_the_store = !has_run_ahead && !was_treated;
+        Sort { may_wait_for_the_store, size_class: size_class(part.bytes()) }
     }
 
     pub(super) fn advance_results(&mut self, cx: &mut Context, log: &mut Log) {
-        for sort in Vec::from_iter(self.results.lines.keys().copied()) {
-            while let Some(line) = self.results.lines.get(&sort)
-                && self.reserve(cx, log, sort, line[0].1.entries.len())
-            {
-                let line = self.results.lines.get_mut(&sort).expect("it was just there");
-                let (id, report) = line.pop_front().expect("no line is empty");
-                if line.is_empty() {
-                    self.results.lines.remove(&sort);
-                }
-                self.write_report(cx, log, id, report);
+        while let Some(sort) = Vec::from_iter(self.results.lines.keys().copied())
+            .into_iter()
+            .find(|sort| self.reserve(cx, log, *sort, self.results.first_bytes(*sort)))
+        {
+            let (id, part) = self.results.pop(sort);
+            if let Some(rest) = self.results.parts.get(&id) {
+                let sort = self.sort_of(id, &rest[0]);
+                self.results.lines.entry(sort).or_default().push_back(id);
             }
+            self.write_part(cx, log, id, part);
         }
     }
 
@@ -150,14 +150,13 @@ impl Host {
         true
     }
 
-    fn write_report(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        id: ActorId,
-        mut report: Box<Report>,
-    ) {
-        let entries = std::mem::take(&mut report.entries);
-        self.write_entries(cx, log, id, entries, Then::Report(report));
+    fn write_part(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, part: Part) {
+        match part {
+            Part::Interim(interim) => self.write_interim(cx, log, id, interim),
+            Part::Report(mut report) => {
+                let entries = std::mem::take(&mut report.entries);
+                self.write_entries(cx, log, id, entries, Then::Report(report));
+            }
+        }
     }
 }

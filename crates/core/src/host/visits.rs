@@ -5,13 +5,14 @@ use decant_wire::Address;
 use super::Host;
 use super::actors::{Obstacle, SnapshotJob, State};
 use super::moves::Moves;
+use super::results::Part;
 use super::scheduler::{Class, Running};
 use super::shard::Gate;
 use crate::actor::{Chores, Interim, Report, Terms, Visit};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
 use crate::api::operator::Notice;
-use crate::api::tuning::turns::{SLICE, START_WITHIN};
+use crate::api::tuning::turns::{LARGE_BYTES, SLICE, START_WITHIN};
 use crate::api::warning::Warning;
 use crate::api::work::{Caller, JobId, Lane};
 use crate::context::Context;
@@ -109,7 +110,8 @@ impl Host {
                 was_taken_back: slot.was_taken_back,
                 room_for_letters,
                 room_to_linger,
-                room_in_the_log: cx.config.burst_bytes() / 2,
+                room_in_the_log: cx.config.burst_bytes().min(LARGE_BYTES) / 2,
+                is_log_behind: std::mem::take(&mut slot.usage.has_waited_for_the_log),
                 may_answer_upto,
                 is_outflow_short: self.outflow.is_short(cx),
                 players: self.rates.restrained.clone(),
@@ -156,13 +158,20 @@ impl Host {
         job: JobId,
         interim: Interim,
     ) {
-        let Some(id) = self.scheduler.actor_of(job) else { return };
-        let Some(Interim { entries, mut outputs }) = self.admit_interim(cx, log, job, interim)
-        else {
-            return;
-        };
-        self.write_whole(log, id, &entries);
-        let slot = self.actors.get_mut(id).expect("it is visited");
+        if let Some(id) = self.scheduler.actor_of(job) {
+            self.log_part(cx, log, id, Part::Interim(interim));
+        }
+    }
+
+    pub(super) fn write_interim(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        id: ActorId,
+        Interim { entries, mut outputs }: Interim,
+    ) {
+        self.write_at_once(log, id, entries);
+        let slot = self.actors.get_mut(id).expect("it is in a visit");
         slot.shown_after = slot.last_batch;
         if let Some(shard) = self.shards.get(id) {
             let batch = slot.shown_after.max(shard.hold());
@@ -184,7 +193,6 @@ impl Host {
                 drop(report);
             });
         };
-        self.results.complete(job, &mut report);
         if let Some(why) = report.taken_back.take() {
             return self.take_back_unsaved(cx, id, why, report);
         }
@@ -211,7 +219,7 @@ impl Host {
         }
         self.scheduler.charge(&mut slot.usage, lane);
         self.storage.note_use(cx, slot, &report);
-        self.log_report(cx, log, id, report);
+        self.log_part(cx, log, id, Part::Report(report));
     }
 
     /// Finishes a visit, once its entries are in the log.
@@ -245,6 +253,7 @@ impl Host {
 
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
         let slot = self.actors.get_mut(id).expect("it was visited");
+        slot.usage.note_time_behind(cx.now.instant.since(report.handed_out_at));
         slot.remedy_waits = report.remedy_waits;
         slot.is_urgent = report.has_clients || (slot.is_urgent && slot.has_work());
         if report.was_treated {
@@ -319,7 +328,6 @@ impl Host {
     /// Discards the result of a visit, if it ever has one.
     fn give_up(&mut self, job: JobId) {
         let Some(Running { actor: id, .. }) = self.scheduler.end(job) else { return };
-        self.results.give_up(job);
         self.actors.get_mut(id).expect("it is visited").usage.note_given_up();
         self.restore(id);
     }
@@ -337,6 +345,7 @@ impl Host {
 
     /// Has an actor that didn't come back from its visit rebuilt, and its mail sent again.
     fn restore(&mut self, id: ActorId) {
+        drop(self.results.cancel(Range::only(id)));
         self.effects.give_up_on(id);
         let slot = self.actors.enter(id, State::Ready);
         (slot.chores.resend, slot.chores.reattach) = (true, true);

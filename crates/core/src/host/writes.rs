@@ -99,19 +99,35 @@ impl Host {
         entries: impl Deref<Target = [u8]> + Into<Bytes>,
         then: Then,
     ) {
-        if entries.len() > PIECE_BYTES {
+        // A busy actor would stand idle while the entries of each visit waited for the next batch, and the
+        // target of its move would fall behind.
+        if entries.len() > if log.has_room_for_large_visits() { LARGE_BYTES } else { PIECE_BYTES } {
             return self.write(cx, log, id, entries.into(), then);
         }
         if !entries.is_empty() {
-            self.write_whole(log, id, &entries);
+            self.write_at_once(log, id, entries);
         }
         self.after_write(cx, log, id, then);
     }
 
-    pub(super) fn write_whole(&mut self, log: &mut Log, id: ActorId, entries: &[u8]) {
-        assert!(entries.len() <= PIECE_BYTES, "{} bytes are several pieces", entries.len());
-        log.append(&Piece::whole(id, Payload::Entries, entries));
-        self.add_entries(log, id, entries).append(entries);
+    /// Puts all the pieces into the open batch, so nothing that is written later can overtake them.
+    pub(super) fn write_at_once(
+        &mut self,
+        log: &mut Log,
+        id: ActorId,
+        entries: impl Deref<Target = [u8]> + Into<Bytes>,
+    ) {
+        assert!(entries.len() <= LARGE_BYTES, "{} bytes would delay a commit", entries.len());
+        if entries.len() <= PIECE_BYTES {
+            log.append(&Piece::whole(id, Payload::Entries, &entries));
+            return self.add_entries(log, id, &entries).append(&entries);
+        }
+        let entries: Bytes = entries.into();
+        let mut pieces = Pieces::new(id, Payload::Entries, entries.clone().into());
+        while !pieces.is_done() {
+            log.append_piece(&mut pieces);
+        }
+        self.add_entries(log, id, &entries).append_whole(entries);
     }
 
     pub(super) fn write(
@@ -129,16 +145,11 @@ impl Host {
         }
         self.writes.begun += 1;
         let pieces = Pieces::new(id, payload, bytes.clone().into());
-        let mut write = Write { number: self.writes.begun, payload, bytes, pieces, then };
-        // A busy actor would stand idle while the entries of each visit waited for the next batch.
-        let is_visit = matches!(write.then, Then::Report(_)) && log.has_room_for_large_visits();
-        if write.bytes.len() > if is_visit { LARGE_BYTES } else { PIECE_BYTES } {
-            return self.writes.queue.push_back(write);
+        let write = Write { number: self.writes.begun, payload, bytes, pieces, then };
+        match write.bytes.len() > PIECE_BYTES {
+            true => self.writes.queue.push_back(write),
+            false => self.write_piece(cx, log, write),
         }
-        while write.pieces.bytes_left() > PIECE_BYTES {
-            log.append_piece(&mut write.pieces);
-        }
-        self.write_piece(cx, log, write);
     }
 
     pub(super) fn advance_writes(&mut self, cx: &mut Context, log: &mut Log) {

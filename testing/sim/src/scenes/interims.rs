@@ -3,7 +3,7 @@
 use decant_core::api::actors::Condition;
 
 use super::stage::{KEEPER, SAVED, Seat, tell_with};
-use crate::agenda::SECOND;
+use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, address};
 use crate::plan::Plan;
@@ -70,5 +70,25 @@ fn an_actor_exists_as_soon_as_its_first_turn_is_logged() {
         world.mend_the_game()?;
         world.lift_quarantines()?;
         world.run_for(SECOND)
+    });
+}
+
+/// Each turn rewrites 100 KB, far faster than the log takes them. Joined into large writes, their entries
+/// would take 1.5 s. With a patch for every two turns they would come to 13 MB.
+#[test]
+fn an_actor_whose_turns_wait_for_the_log_keeps_its_rate_and_logs_less() {
+    let slow_log = |plan: &mut Plan| (plan.turn_time, plan.sync) = (Some(300), 50 * MILLISECOND);
+    tell_with(slow_log, |world| {
+        world.place(KEEPER, 1)?;
+        let seat = world.sit_at(1, KEEPER)?;
+        world.ask(seat, Deed::Nothing)?;
+        let (began, before) = (world.now(), world.status(1)?.counters.logged_bytes);
+        (0..250).for_each(|_| world.say(seat.player, seat.channel, Deed::Resize(100_000), true));
+        world.ask(seat, Deed::Nothing)?;
+        let took = world.now() - began;
+        ensure!(took < 600 * MILLISECOND, Progress, "the burst took {took} µs");
+        let bytes = world.status(1)?.counters.logged_bytes - before;
+        ensure!(bytes < 7 << 20, Progress, "the burst logged {bytes} bytes");
+        Ok(())
     });
 }

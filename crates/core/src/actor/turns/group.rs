@@ -2,6 +2,7 @@
 //!
 //! To find a patch costs by the size of the state's standard collections, and by the parts of its other
 //! collections that were copied. So the further an actor falls behind, the less each of its turns costs.
+//! If it waits for the log, its groups grow further, since turns that overwrite each other then log less.
 //!
 //! 1. The handlers run one after another, and the runtime state learns nothing of them yet. So a group goes
 //!    on only while none of its turns could change whether, or how, the next may run.
@@ -19,7 +20,9 @@ use crate::actor::image::state::Culprit;
 use crate::api::game::Output;
 use crate::api::tuning::credit::{BOOKKEEPING_BYTES, DELIVERIES_PER_VISIT};
 use crate::api::tuning::mail::OVERHEAD_BYTES;
-use crate::api::tuning::turns::{GROUP_PATCH_BYTES, GROUP_TIME, WORTH_A_GROUP};
+use crate::api::tuning::turns::{
+    GROUP_PATCH_BYTES, GROUP_TIME, LONGEST_SLICE, SHARED_PATCH_BYTES, WORTH_A_GROUP,
+};
 use crate::api::work::{Admission, Caller, DROP};
 use crate::encoding::encoded_len;
 use crate::ids::SessionId;
@@ -43,10 +46,13 @@ impl Default for Grouping {
 
 impl Grouping {
     /// A save's time rises only by steps, since one slow save may only have had to wait for a core.
-    fn note_save(&mut self, took: Duration, patch_bytes: usize) {
-        let time =
-            if patch_bytes < GROUP_PATCH_BYTES { self.least_time * 2 } else { self.least_time / 2 };
-        self.least_time = time.clamp(GROUP_TIME.0, GROUP_TIME.1);
+    fn note_save(&mut self, took: Duration, patch_bytes: usize, is_log_behind: bool) {
+        let (bytes, longest) = match is_log_behind {
+            true => (SHARED_PATCH_BYTES, LONGEST_SLICE),
+            false => (GROUP_PATCH_BYTES, GROUP_TIME.1),
+        };
+        let time = if patch_bytes < bytes { self.least_time * 2 } else { self.least_time / 2 };
+        self.least_time = time.clamp(GROUP_TIME.0, longest);
         self.save_time = took.min(4 * self.save_time + Duration::from_micros(1));
     }
 }
@@ -127,9 +133,11 @@ impl Actor {
         let ends_too_soon =
             group.needs_undo && group.turns.last().is_some_and(TurnRecord::ends_actor);
         let began = (self.mailbox.len() > 0).then(|| run.runner.worker.now());
+        let bytes_before = run.report.entries.len();
         let saved = self.save(run, &mut group);
         if let Some(began) = began {
-            self.grouping.note_save(run.runner.worker.now().since(began), self.state.patch_bytes);
+            let (took, bytes) = (run.runner.worker.now().since(began), run.report.entries.len());
+            self.grouping.note_save(took, bytes - bytes_before, run.terms.is_log_behind);
         }
         self.grouping.most_turns = saved.err().unwrap_or(self.grouping.most_turns.max(2 * count));
         if saved.is_err() && count > 1 {

@@ -8,14 +8,13 @@
 
 use super::run::Run;
 use crate::actor::{Actor, Report};
-use crate::api::tuning::log::PIECE_BYTES;
-use crate::api::tuning::turns::SLICE;
+use crate::api::tuning::turns::{LARGE_BYTES, SLICE};
 use crate::mail::Outgoing;
 use crate::time::Instant;
 
 /// The entries of whole turns, and the outputs that wait until those are committed.
 pub(crate) struct Interim {
-    /// At most one piece, which the log takes at once and so keeps in order.
+    /// No more than the log takes at once, and so keeps in order.
     pub(crate) entries: Vec<u8>,
     pub(crate) outputs: Vec<Outgoing>,
 }
@@ -38,8 +37,9 @@ impl Actor {
                 || outputs.iter().any(|it| matches!(it, Outgoing::Effect { .. }))
         };
         if let Some(outlet) = &mut run.outlet
-            && run.lap_began >= outlet.last_sent + SLICE
-            && (1..=outlet.room.min(PIECE_BYTES)).contains(&entries.len())
+            && (run.lap_began >= outlet.last_sent + SLICE
+                || entries.len() >= run.terms.room_in_the_log)
+            && (1..=outlet.room.min(LARGE_BYTES)).contains(&entries.len())
             && !needs_actor()
         {
             (outlet.room, outlet.last_sent) = (outlet.room - entries.len(), run.lap_began);

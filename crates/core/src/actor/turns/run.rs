@@ -134,11 +134,13 @@ impl Actor {
             }
             let has_delivered_much = run.report.deliveries >= DELIVERIES_PER_VISIT
                 || run.report.solo.is_some_and(|(_, bytes)| bytes >= SMALL_BYTES);
-            let has_written_much = run.report.entries.len() >= run.terms.room_in_the_log;
-            if run.lap() >= slice_end || has_delivered_much || has_written_much {
+            if run.lap() >= slice_end || has_delivered_much {
                 return;
             }
             self.send_interim(run);
+            if run.report.entries.len() >= run.terms.room_in_the_log {
+                return;
+            }
         }
     }
 

@@ -74,8 +74,11 @@ pub(crate) struct Terms {
     pub(crate) room_for_letters: LetterRoom,
     /// How much it may have of players' timers and effects, and of parked inputs that can't go back.
     pub(crate) room_to_linger: usize,
-    /// It starts no turn once it has this many bytes of entries, since the log takes all of those or none.
+    /// It starts no turn while it has this many bytes of entries that it has not handed in. The log takes
+    /// all of those or none, and larger ones more slowly.
     pub(crate) room_in_the_log: usize,
+    /// Whether the entries of its last visit had to wait for the log.
+    pub(crate) is_log_behind: bool,
     /// Whether the node's actors have lately made more deliveries than it could send.
     pub(crate) is_outflow_short: bool,
     /// It starts no turn once the node's actors have [answered](crate::actor::Limits::answered) more than this.
@@ -178,6 +181,7 @@ pub(crate) struct Report {
     pub(crate) refused_joins: u32,
     /// If a handler ran on an actor that was at rest, the time since its turn before.
     pub(crate) rested_for: Option<Duration>,
+    pub(crate) handed_out_at: Instant,
     pub(crate) took: Duration,
     pub(crate) cpu_time: Duration,
     pub(crate) longest_turn: Duration,
@@ -243,6 +247,7 @@ impl Visit {
         if report.entries.len() > PIECE_BYTES {
             report.entries.shrink_to_fit();
         }
+        report.handed_out_at = self.now.instant;
         report.took = runner.worker.now().since(began);
         report.cpu_time = runner.worker.cpu_time().since(cpu_time);
         report.lent = Some((setup, self.terms.players));

@@ -34,6 +34,9 @@ pub(crate) const WORTH_A_GROUP: Duration = us(20);
 pub(crate) const GROUP_TIME: (Duration, Duration) = (us(100), us(400));
 /// That time grows while patches are smaller than this, since their changes are then still found in the cache.
 pub(crate) const GROUP_PATCH_BYTES: usize = 8 << 10;
+/// While the log holds the actor up, that time grows until patches are this large, or a group fills its slice.
+/// Twice this much still goes into one batch.
+pub(crate) const SHARED_PATCH_BYTES: usize = LARGE_BYTES / 3;
 /// A turn that takes longer than this counts as slow.
 pub(crate) const SLOW_TURN: Duration = SLICE.saturating_mul(2);
 /// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor

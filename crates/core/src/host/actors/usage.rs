@@ -18,9 +18,11 @@ pub(in crate::host) struct Usage {
     /// How many visits have ended with messages left. One that leaves none lowers this to its length in slices, since
     /// as much has come for the next meanwhile.
     visits_behind: u32,
-    /// How many inputs its last visit has left, and for how long its visits have run since one left none.
+    /// How many inputs its last visit has left, and how long its visits have lasted since one left none.
     pub(in crate::host) left_waiting: u32,
     behind_us: u32,
+    /// Whether some of its last visit's entries found no room in the log.
+    pub(in crate::host) has_waited_for_the_log: bool,
     /// How many visits in a row have had a slow turn.
     slow_visits: u32,
     /// Whether a visit was given up, and no quick turn has run since.
@@ -50,8 +52,6 @@ impl Usage {
         }
         self.left_waiting = report.actor.as_ref().map_or(0, |actor| actor.waiting() as u32);
         let is_behind = self.left_waiting > 0;
-        let took = report.took.as_micros().try_into().unwrap_or(u32::MAX);
-        self.behind_us = if is_behind { self.behind_us.saturating_add(took) } else { 0 };
         let slices = report.cpu_time.div_duration_f32(SLICE) as u32;
         self.visits_behind =
             if is_behind { self.visits_behind + 1 } else { self.visits_behind.min(slices) };
@@ -66,6 +66,13 @@ impl Usage {
     /// A sweep that finds the actor idle counts as a visit that took no time.
     pub(in crate::host) fn note_pause(&mut self) {
         self.note_visit(&Report::default(), Lane::Quick, false);
+        self.note_time_behind(Duration::ZERO);
+    }
+
+    /// Notes how long its last visit has lasted, with its waits for a worker and for the log.
+    pub(in crate::host) fn note_time_behind(&mut self, lasted: Duration) {
+        let us = lasted.as_micros().try_into().unwrap_or(u32::MAX);
+        self.behind_us = if self.left_waiting > 0 { self.behind_us.saturating_add(us) } else { 0 };
     }
 
     /// Its next turn may hang too, so a shard that is closing lets it begin none.
