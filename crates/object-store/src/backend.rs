@@ -11,8 +11,9 @@ use object_store::{
 };
 
 use crate::hangs::Hangs;
-use crate::lanes::Deadline;
+use crate::lanes::{Deadline, SMALL_BYTES};
 use crate::patience::Patience;
+use crate::writes::Writes;
 use crate::{Error, Options, bucket, folder, listing};
 
 /// S3 takes a thousand, but some servers delete one after the other, at milliseconds for each.
@@ -28,6 +29,7 @@ pub(crate) struct Backend {
     lists: Patience,
     deletes: Patience,
     notes: Patience,
+    writes: Writes,
     /// Whether the bucket has given the last upload a version.
     pub(crate) keeps_versions: Arc<AtomicBool>,
 }
@@ -56,8 +58,19 @@ impl Backend {
         if !prefix.is_empty() {
             prefix.push('/');
         }
-        let ([gets, heads, lists, deletes, notes], keeps_versions) = Default::default();
-        Ok(Self { address, kind, prefix, gets, heads, lists, deletes, notes, keeps_versions })
+        let ([gets, heads, lists, deletes, notes], writes, keeps_versions) = Default::default();
+        Ok(Self {
+            address,
+            kind,
+            prefix,
+            gets,
+            heads,
+            lists,
+            deletes,
+            notes,
+            writes,
+            keeps_versions,
+        })
     }
 
     /// The time that one request of each kind gets. It grows when the store has answered late.
@@ -91,13 +104,22 @@ impl Backend {
     ) -> Result<impl Future<Output = Result<(), Error>> + use<>, Error> {
         let (store, path, key) = (self.store(), self.path(key)?, key.to_owned());
         let (folder, keeps_versions) = (self.folder().cloned(), self.keeps_versions.clone());
-        Ok(async move {
+        // The large ones have a lane of their own, and must not take all slots.
+        let is_small = parts.iter().map(Bytes::len).sum::<usize>() as u64 <= SMALL_BYTES;
+        let writes = (is_small && folder.is_some()).then(|| self.writes.clone());
+        let put = async move {
             let version = store.put(&path, parts.into_iter().collect()).await?.version;
             // A bucket whose versioning is suspended calls every version "null".
             keeps_versions.store(version.is_some_and(|it| it != "null"), Relaxed);
             match folder {
                 Some(root) => folder::sync_way_to(&root, &key).await,
                 None => Ok(()),
+            }
+        };
+        Ok(async move {
+            match writes {
+                Some(writes) => writes.run(put).await,
+                None => put.await,
             }
         })
     }

@@ -20,6 +20,7 @@ mod patience;
 mod requests;
 mod sign;
 mod watermarks;
+mod writes;
 
 use std::{
     path::PathBuf,
