@@ -1,6 +1,7 @@
 //! Finds a way through a third node, between two that have lost only each other.
 //!
-//! Neither is declared dead, since the rest reach both. So a node whose mail gets no answer *knocks*
+//! Neither is declared dead, since the rest reach both. A node whose mail gets no answer asks its kernel whether
+//! the link's packets are acknowledged. If they are, the peer is only late, and nothing is sent. Otherwise the node *knocks*
 //! over the link, and a moment later also through a random third node. If that is answered twice and the
 //! link not at all, mail and the moves of doors take this *detour*, both ways, until a knock over the link
 //! is answered. Each change of the way is like a new link: what is unacknowledged is sent again. So a
@@ -28,7 +29,7 @@ pub(crate) struct Detours {
 impl Detours {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         let now = cx.now.instant;
-        cx.paths.doubt_the_silent(now);
+        cx.paths.poll_silent(now).into_iter().for_each(|node| cx.check_path(node));
         if !cx.is_past(self.next_knock) {
             return;
         }
@@ -184,8 +185,7 @@ fn may_have_joined_unseen(cx: &Context, node: NodeId) -> bool {
 /// Without the directory, the view may list only nodes that have died since. Those that ping this one run.
 fn draw_a_third(cx: &mut Context, to: NodeId) -> Option<NodeId> {
     let unlisted = cx.lookups.pinging().filter(|node| may_have_joined_unseen(cx, *node));
-    let nodes = cx.view.active().map(Member::id).chain(unlisted);
-    let others: Vec<_> = nodes.filter(|node| ![cx.me.id, to].contains(node)).collect();
+    let others = Vec::from_iter(cx.contacts().into_iter().chain(unlisted).filter(|it| *it != to));
     cx.random.choice(others)
 }
 

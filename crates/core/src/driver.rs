@@ -90,7 +90,8 @@ pub enum Action {
     /// From now on these nodes are sick, this one perhaps among them. Their links may lose packets
     /// without being congested.
     ExpectLoss(Vec<NodeId>),
-    /// This node is silent. Say with [`Event::LinkChecked`] whether its machine is too. A driver needn't.
+    /// This node is silent or late. Say with [`Event::LinkChecked`] whether its machine acknowledges packets. A driver
+    /// whose links are never cut needn't.
     CheckLink(NodeId),
     /// Run a transaction on the directory.
     Directory(directory::TxnId, directory::Txn),

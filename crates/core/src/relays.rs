@@ -175,7 +175,8 @@ impl Relays {
         }
         self.lag.take_if(|it| it.count <= cx.view.position.count || self.relay.is_none());
         self.lag = self.lag.map(|it| Lag { ticks: it.ticks + 1, ..it });
-        let is_behind = self.lag.is_some_and(|it| it.ticks >= tuning.ticks_to_catch_up);
+        let patience = cx.pressure.stretch_ticks(tuning.ticks_to_catch_up);
+        let is_behind = self.lag.is_some_and(|it| it.ticks >= patience);
         let relay = self.relay.filter(|it| is_behind && !self.shunned.contains_key(it));
         let candidate = self.candidate.filter(|it| is_behind || cx.is_past(it.deadline));
         if let Some(node) = relay.or(candidate.map(|it| it.node)) {
@@ -198,7 +199,8 @@ impl Relays {
             self.candidate = None;
         } else if !self.candidate.is_some_and(|it| options.contains(&it.node)) {
             let (node, count) = (options[cx.random.usize(..options.len())], cx.view.position.count);
-            self.candidate = Some(Candidate { node, count, deadline: cx.after(TIME_TO_ANSWER) });
+            let deadline = cx.after(cx.pressure.stretch(TIME_TO_ANSWER, Duration::ZERO));
+            self.candidate = Some(Candidate { node, count, deadline });
             self.passed_on = 0;
             send(cx, node, RelayMessage::Follow(count));
         }

@@ -1,6 +1,7 @@
 //! Who is in the cluster and who owns what: the directory's records, and what a node makes of them.
 
 pub(crate) mod clock;
+pub(crate) mod contacts;
 pub(crate) mod door_record;
 pub(crate) mod drains;
 pub(crate) mod electorate;

@@ -2,11 +2,13 @@
 //!
 //! This is only what is known. The top-level `detours` finds it out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
-use crate::api::tuning::detours::{DETOUR_LASTS, SILENCE_TO_DOUBT};
+use crate::api::tuning::detours::{
+    DETOUR_LASTS, NO_WAY_FOR, SILENCE_DESPITE_TCP, SILENCE_TO_DOUBT,
+};
 use crate::ids::NodeId;
 use crate::time::Instant;
 
@@ -22,10 +24,20 @@ pub(crate) struct Doubt {
     pub(crate) detour: Option<(NodeId, Instant)>,
 }
 
+/// The mail that a peer was sent since it last said anything.
+#[derive(Debug)]
+struct Unanswered {
+    first: Instant,
+    last: Instant,
+    /// When to ask whether TCP has delivered it, unless that is known of all of it.
+    check_at: Option<Instant>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Paths {
-    /// The peers that were sent mail and have said nothing since, each with the time of the first.
-    unanswered: FxHashMap<NodeId, Instant>,
+    unanswered: FxHashMap<NodeId, Unanswered>,
+    /// The peers whose links the driver has been asked to check.
+    checking: BTreeSet<NodeId>,
     pub(crate) doubts: BTreeMap<NodeId, Doubt>,
 }
 
@@ -33,7 +45,9 @@ impl Paths {
     /// Notes mail for a peer, and returns the node that it must go through, if any.
     pub(crate) fn take(&mut self, to: NodeId, now: Instant) -> Option<NodeId> {
         let Some(doubt) = self.doubts.get_mut(&to) else {
-            self.unanswered.entry(to).or_insert(now);
+            let new = Unanswered { first: now, last: now, check_at: None };
+            let mail = self.unanswered.entry(to).or_insert(new);
+            (mail.last, mail.check_at) = (now, mail.check_at.or(Some(now + SILENCE_TO_DOUBT)));
             return None;
         };
         doubt.needed_at = now;
@@ -45,7 +59,7 @@ impl Paths {
         self.doubts.get(&to).is_some_and(|it| it.working_detour(now).is_some())
     }
 
-    /// Whether the peer answers no knock by any way. A new doubt says nothing, since each resend raises one.
+    /// Whether the peer answers no knock by any way. A new doubt says nothing, since one lost packet raises it.
     pub(crate) fn has_lost(&self, to: NodeId, now: Instant) -> bool {
         self.doubts.get(&to).is_some_and(|it| now.since(it.silent_since()) >= DETOUR_LASTS)
     }
@@ -64,11 +78,39 @@ impl Paths {
         self.doubts.entry(node).or_insert(new)
     }
 
-    pub(crate) fn doubt_the_silent(&mut self, now: Instant) {
-        let silent = self.unanswered.extract_if(|_, sent| now.since(*sent) >= SILENCE_TO_DOUBT);
-        for (node, _) in Vec::from_iter(silent) {
+    /// The peers whose links are due to be checked, since mail for them has had no answer.
+    pub(crate) fn poll_silent(&mut self, now: Instant) -> Vec<NodeId> {
+        let mut silent = Vec::new();
+        self.unanswered.retain(|node, mail| {
+            if mail.check_at.is_some_and(|at| at <= now) {
+                silent.push(*node);
+                mail.check_at = Some(mail.last + SILENCE_TO_DOUBT).filter(|at| *at > now);
+            }
+            now < mail.last + NO_WAY_FOR
+        });
+        silent
+    }
+
+    /// Doubts a peer that owes an answer, if it has long said nothing at all. A proxy between the two
+    /// nodes acknowledges packets that it can't pass on.
+    pub(crate) fn doubt_if_long_silent(&mut self, node: NodeId, now: Instant) {
+        if self.unanswered.get(&node).is_some_and(|it| now.since(it.first) >= SILENCE_DESPITE_TCP) {
             self.doubt(node, now);
         }
+    }
+
+    /// Returns whether the driver must be asked to check the link.
+    pub(crate) fn begin_check(&mut self, node: NodeId) -> bool {
+        !self.doubts.contains_key(&node) && self.checking.insert(node)
+    }
+
+    /// Doubts a link whose packets are being lost. Returns whether that check was asked for here.
+    pub(crate) fn end_check(&mut self, node: NodeId, is_acknowledged: bool, now: Instant) -> bool {
+        let was_asked = self.checking.remove(&node);
+        if was_asked && !is_acknowledged {
+            self.doubt(node, now);
+        }
+        was_asked
     }
 }
 

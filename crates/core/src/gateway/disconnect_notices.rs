@@ -184,7 +184,7 @@ impl DisconnectNotices {
     pub(super) fn tick(&mut self, cx: &mut Context) {
         self.unheard.retain(|session, notice| {
             let ticks = notice.silent_ticks.as_mut();
-            if ticks.is_none_or(|ticks| cx.should_resend(notice.actor, ticks)) {
+            if ticks.is_none_or(|ticks| cx.should_resend(notice.actor, false, ticks)) {
                 notice.send(cx, *session);
             }
             !cx.is_past(notice.forget_at)

@@ -2,9 +2,10 @@
 //!
 //! The clients' windows together hold many seconds of a node's work. If all of that went on to an owner that
 //! is behind, its commits and moves would wait behind it, and each move would have it sent again. So an owner
-//! tells the gateways when it is behind, and their late channels narrow to a few messages, as TCP does after
+//! tells the gateways when mail piles up in its memory, and their late channels narrow to a few messages, as TCP does after
 //! a mark of congestion. The rest waits here, and then at the clients. Each prompt acknowledgement widens
-//! a channel again.
+//! a channel again. An owner that is late and holds little says nothing: fewer messages in flight would not make it
+//! any quicker, and would give each fast sender a backlog of its own.
 //!
 //! A channel narrows in proportion to its wait. If it went to the least width at once, a mild overload would
 //! give each player who sends a few messages in a row a backlog of many round trips.

@@ -4,7 +4,7 @@
 //! client may be on another node, whose attach is late. That can be so whenever a shard arrives, a node
 //! dies, or a holder loses a client in a handover.
 //!
-//! A node whose mail goes unanswered says so, ahead of all mail (`mail::waits`). Once they have had time
+//! A node whose attach goes unanswered says so, ahead of all mail (`mail::waits`). Once they have had time
 //! for that, those *callers* get an *announcement*, and their answers follow their attaches on the link.
 //! After a crash no other member is asked, since that node's clients did lose their connections.
 //!

@@ -57,8 +57,9 @@ impl Resends {
             actor.note_time(cx.clock.time());
             match reason {
                 Resend::To(range) => actor.resend_letters(key, &mut outputs, range),
-                Resend::Tick => actor
-                    .probe_receivers(key, &mut outputs, |to, ticks| cx.should_resend(to, ticks)),
+                Resend::Tick => actor.probe_receivers(key, &mut outputs, |to, ticks| {
+                    cx.should_resend(to, false, ticks)
+                }),
             }
             log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
             self.writing.extend(actor.has_unacked_letters().then_some(id));

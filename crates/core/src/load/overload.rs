@@ -15,6 +15,8 @@ pub(crate) struct Overload {
     all: StandingQueue,
     /// Without the actors whose visits are long, so that those can't keep logins out.
     modest: StandingQueue,
+    /// The mail that the driver has had no time to hand in.
+    put_off: StandingQueue,
     /// The gateways that have been told in this tick that the node is behind.
     pub(crate) told: FxHashSet<NodeId>,
 }
@@ -39,7 +41,11 @@ impl StandingQueue {
 
     fn longest_wait(&self, now: Instant) -> Option<Duration> {
         let has_lasted = self.last.since(self.first) >= OVERLOAD_SPAN;
-        (has_lasted && now.since(self.last) < OVERLOAD_SPAN).then_some(self.longest)
+        (has_lasted && self.is_recent(now)).then_some(self.longest)
+    }
+
+    fn is_recent(&self, now: Instant) -> bool {
+        !self.longest.is_zero() && now.since(self.last) < OVERLOAD_SPAN
     }
 }
 
@@ -56,7 +62,19 @@ impl Overload {
 
     /// Whether any work has lately waited long, even if that is no standing queue yet.
     pub(crate) fn is_behind(&self, now: Instant) -> bool {
-        !self.all.longest.is_zero() && now.since(self.all.last) < OVERLOAD_SPAN
+        self.all.is_recent(now)
+    }
+
+    pub(crate) fn note_mail_put_off(&mut self, wait: Duration, now: Instant) {
+        self.note(wait, true, now);
+        if wait >= OVERLOAD_WAIT {
+            self.put_off.note(wait, now);
+        }
+    }
+
+    /// Whether mail has lately piled up in the driver, where no mailbox counts it.
+    pub(crate) fn puts_mail_off(&self, now: Instant) -> bool {
+        self.put_off.is_recent(now)
     }
 
     /// If the node refuses new logins, when they may try again.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::pace::{
     MOST_STRETCH, PEAK_DECAY, PEAK_RISE, PEAKS_PER_DEADLINE, SLOWEST_COMMIT, WAIT_TOLERANCE,
 };
@@ -72,6 +73,11 @@ impl Pressure {
     pub(crate) fn stretch(&self, deadline: Duration, peers_peak: Duration) -> Duration {
         let extra = self.peak.max(peers_peak).saturating_mul(PEAKS_PER_DEADLINE);
         deadline.saturating_add(extra).min(deadline * MOST_STRETCH)
+    }
+
+    /// The same for a number of ticks, rounded down.
+    pub(crate) fn stretch_ticks(&self, ticks: u32) -> u32 {
+        (self.stretch(TICK * ticks, Duration::ZERO).as_millis() / TICK.as_millis()) as u32
     }
 }
 

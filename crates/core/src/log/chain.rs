@@ -17,7 +17,7 @@ use super::replication::Leader;
 use super::{Log, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
-use crate::api::tuning::fleet::REPLICAS_SOUGHT_AT_ONCE;
+use crate::api::tuning::fleet::CONTACTS;
 use crate::api::tuning::log::{RETAINED_BYTES, SLOW_REPLICA, WAIT_FOR_NEW_REPLICAS};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::cluster::view::Member;
@@ -539,18 +539,16 @@ impl Chain {
         if cx.view.reachable
             && self.replica_nodes().filter_map(|it| cx.view.member(it.id)).any(drains)
         {
-            let now = cx.now.instant;
             for node in cx.random.choose_multiple(silent, cx.config.replicas) {
-                cx.paths.doubt(node, now);
+                cx.check_path(node);
             }
         }
         let others = self.replicas().iter().filter(|it| it.id != cx.me.id);
         let sound = others.filter(|it| self.urgency_of(cx, it.id) == Urgency::Routine).count();
         self.searching.note(cx.now.instant, sound + 1 < cx.config.replicas);
         if self.searching.has_lasted(SLOW_REPLICA, cx.now.instant) {
-            let others =
-                Vec::from_iter(cx.view.active().map(Member::id).filter(|it| *it != cx.me.id));
-            self.asked.extend(cx.random.choose_multiple(others, REPLICAS_SOUGHT_AT_ONCE));
+            let others = cx.contacts();
+            self.asked.extend(cx.random.choose_multiple(others, CONTACTS));
             self.asked.iter().for_each(|it| cx.send(*it, LivenessMessage::ping(cx)));
         }
     }

@@ -16,6 +16,7 @@ pub(super) struct Lease {
     asked_until: Instant,
     renew_at: Instant,
     busy_until: Instant,
+    next_apart: Instant,
 }
 
 impl Lease {
@@ -32,6 +33,16 @@ impl Lease {
         self.asked_until = self.asked_until.max(cx.after(span));
         self.renew_at = cx.after(span / cx.config.tuning.log.renewals_per_lease);
         self.asked_until
+    }
+
+    /// The same for a lease apart from any batch, if one is due. An idle log asks no more often than it sends
+    /// empty batches. A busy one asks in each tick, since its turns stop if the lease lapses.
+    pub(super) fn ask_apart(&mut self, cx: &Context) -> Option<Instant> {
+        (!cx.is_past(self.busy_until) || cx.is_past(self.next_apart)).then(|| {
+            let until = self.ask(cx, true);
+            self.next_apart = self.renew_at;
+            until
+        })
     }
 
     pub(super) fn asked_until(&self) -> Instant {
@@ -69,5 +80,22 @@ mod tests {
         assert_eq!(ask(1200, 2, true), 600);
         assert_eq!(ask(3000, 2, true), 1200);
         assert_eq!(ask(5000, 100, false), 1200);
+    }
+
+    #[test]
+    fn slow_commits_multiply_the_renewals_only_of_a_busy_log() {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let mut lease = Lease::default();
+        let renewals = [true, false].map(|is_empty| {
+            lease.ask(cx, is_empty);
+            let is_due = |_: &u32| {
+                let is_due = lease.ask_apart(cx).is_some();
+                cx.facts_mut().now.instant = cx.after(Duration::from_millis(100));
+                is_due
+            };
+            (0..12).filter(is_due).count()
+        });
+        assert_eq!(renewals, [3, 12]);
     }
 }

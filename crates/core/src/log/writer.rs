@@ -127,7 +127,7 @@ impl Log {
             return;
         }
         let Some(newest) = &self.segment else { return };
-        let (segment, until) = (newest.id, self.lease.ask(cx, true));
+        let (segment, Some(until)) = (newest.id, self.lease.ask_apart(cx)) else { return };
         let renew =
             ToReplica::Renew { segment, lease: until.since(cx.now.instant), until: until.0 };
         newest.followers().for_each(|it| cx.send(it, Traffic::ToReplica(renew.clone())));

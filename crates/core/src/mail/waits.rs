@@ -1,12 +1,14 @@
 //! The shards whose actors keep this node's mail waiting.
 //!
-//! Their owners are told now and then, ahead of all mail, so that they take no client for away whose attach
-//! is among it. So are this node's watchers, in case its view is behind. Whoever knows a newer route says so.
+//! This node's watchers are told a sample of them now and then, in case its view is behind. Whoever knows a newer route says so.
+//!
+//! An owner is told, ahead of all mail, only if an attach waits that names this node as a client's new holder. Otherwise it
+//! might take that client for away. Other mail causes no such *call*, or a late fleet would send one between each pair of nodes.
 
 use std::collections::BTreeMap;
 
-use crate::api::tuning::mail::{SHARDS_PER_CALL, TICKS_BETWEEN_CALLS};
-use crate::ids::{ActorId, Generation, NodeId};
+use crate::api::tuning::mail::{SHARDS_PER_CALL, TICKS_BETWEEN_CALLS, TICKS_TO_CALL_AGAIN};
+use crate::ids::{ActorId, Generation, NodeId, Range};
 
 /// An actor of each shard, and the generation of the route that was used.
 pub(crate) type Awaited = Vec<(ActorId, Generation)>;
@@ -14,7 +16,11 @@ pub(crate) type Awaited = Vec<(ActorId, Generation)>;
 #[derive(Debug, Default)]
 pub(crate) struct Waits {
     ticks: u32,
-    by_owner: BTreeMap<NodeId, BTreeMap<ActorId, Generation>>,
+    /// What this tick has noted: all shards, and those to call their owners about.
+    all: BTreeMap<ActorId, Generation>,
+    calls: BTreeMap<NodeId, Awaited>,
+    /// The shards whose owners have lately been called, each with the tick of that.
+    called: BTreeMap<ActorId, u32>,
 }
 
 impl Waits {
@@ -28,17 +34,33 @@ impl Waits {
         silent_ticks >= TICKS_BETWEEN_CALLS && self.ticks_of_call().is_some()
     }
 
-    pub(crate) fn note(&mut self, owner: NodeId, shard: ActorId, generation: Generation) {
-        self.by_owner.entry(owner).or_default().insert(shard, generation);
+    pub(crate) fn note(
+        &mut self,
+        owner: NodeId,
+        (shard, generation): (ActorId, Generation),
+        names_a_holder: bool,
+    ) {
+        self.all.insert(shard, generation);
+        if names_a_holder && !self.called.contains_key(&shard) {
+            self.called.insert(shard, self.ticks);
+            self.calls.entry(owner).or_default().push((shard, generation));
+        }
     }
 
-    /// Returns what the last tick has noted: for each owner, and a sample of all of it.
-    pub(crate) fn tick(&mut self, random: &mut fastrand::Rng) -> (Vec<(NodeId, Awaited)>, Awaited) {
+    /// These actors have moved, or the link to their owner may have lost a call.
+    pub(crate) fn forget(&mut self, range: Range) {
+        self.called.retain(|shard, _| !range.contains(*shard));
+    }
+
+    /// Returns what the last tick has noted: the calls for each owner, and a sample of all of it.
+    pub(crate) fn tick(
+        &mut self,
+        random: &mut fastrand::Rng,
+    ) -> (BTreeMap<NodeId, Awaited>, Awaited) {
         self.ticks += 1;
-        let by_owner = std::mem::take(&mut self.by_owner).into_iter();
-        let by_owner = Vec::from_iter(by_owner.map(|(node, it)| (node, Awaited::from_iter(it))));
-        let all = Vec::from_iter(by_owner.iter().flat_map(|(_, shards)| shards).copied());
+        self.called.retain(|_, tick| self.ticks - *tick < TICKS_TO_CALL_AGAIN);
+        let all = std::mem::take(&mut self.all);
         let count = all.len().min(SHARDS_PER_CALL);
-        (by_owner, random.choose_multiple(all, count))
+        (std::mem::take(&mut self.calls), random.choose_multiple(all, count))
     }
 }

@@ -38,6 +38,7 @@ impl Node {
     }
 
     fn reroute(&mut self, range: Range, change: Change) {
+        self.cx.waits.forget(range);
         match change {
             Change::Handoff => {
                 self.gateway.recall(&mut self.cx).reroute_within(&mut self.cx, range, IDLE_ATTACHES)
@@ -54,6 +55,7 @@ impl Node {
             Traffic::ToActor(envelope) => {
                 let is_behind = cx.overload.is_behind(cx.now.instant) || !log.has_lease(cx);
                 if is_behind
+                    && (host.holds_much_mail(cx) || cx.overload.puts_mail_off(cx.now.instant))
                     && matches!(envelope.mail, Mail::Session(.., SessionMail::Send { .. }))
                     && cx.overload.told.insert(envelope.via)
                 {
@@ -107,7 +109,8 @@ impl Node {
             Traffic::Announcement(Announcement::Waiting(shards)) => {
                 for (actor, used) in shards {
                     let Some(route) = cx.routes.get(actor) else { continue };
-                    if route.owner == cx.me.id {
+                    // This node may have yet to hear that its claim has won.
+                    if route.owner == cx.me.id || route.generation < used {
                         host.note_caller(cx, from);
                     }
                     if route.generation > used {

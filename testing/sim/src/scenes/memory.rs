@@ -63,18 +63,39 @@ fn messages_to_many_slow_actors_wait_at_their_gateway() {
     });
 }
 
-/// Their windows let them have 28 messages each on their way, which are 11 s of their owner's work.
+/// Has 40 players send their actors' node four times what it can answer. Their windows let them have 28
+/// messages each on their way, which are 11 s of its work.
+fn overload_a_node(world: &mut World) -> Result<Vec<Seat>, Violation> {
+    let seats = (0..40).map(|actor| world.place(actor, 1).and_then(|()| world.sit(actor)));
+    let seats = seats.collect::<Result<Vec<_>, _>>()?;
+    world.plan.turn_time = Some(10 * MILLISECOND);
+    for _ in 0..100 {
+        seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+        world.run_for(SECOND / 10)?;
+    }
+    Ok(seats)
+}
+
 #[test]
-fn the_backlog_of_an_owner_that_is_behind_stays_at_the_gateways_and_its_channels_widen_again() {
+fn an_owner_that_is_behind_has_no_channel_narrowed_while_its_mail_takes_little_memory() {
     let adjust = |plan: &mut Plan| (plan.actors, plan.config.workers) = (40, 1);
     tell_with(adjust, |world| {
-        let seats = (0..40).map(|actor| world.place(actor, 1).and_then(|()| world.sit(actor)));
-        let seats = seats.collect::<Result<Vec<_>, _>>()?;
-        world.plan.turn_time = Some(10 * MILLISECOND);
-        for _ in 0..100 {
-            seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
-            world.run_for(SECOND / 10)?;
-        }
+        overload_a_node(world)?;
+        let waiting = world.status(1)?.backlog;
+        ensure!(waiting > 15 * 40, Progress, "only {waiting} messages wait at their owner");
+        Ok(())
+    });
+}
+
+/// Each actor's allowance holds a whole window, so the small pool itself turns no message away.
+#[test]
+fn the_backlog_of_an_owner_that_is_behind_stays_at_the_gateways_and_its_channels_widen_again() {
+    let adjust = |plan: &mut Plan| {
+        (plan.actors, plan.config.workers) = (40, 1);
+        plan.config.tuning.credit.mail_pool_bytes = 256 << 10;
+    };
+    tell_with(adjust, |world| {
+        let seats = overload_a_node(world)?;
         let waiting = world.status(1)?.backlog;
         ensure!(waiting <= 5 * 40, Progress, "{waiting} messages wait at their owner");
 

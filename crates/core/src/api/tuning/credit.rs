@@ -128,6 +128,9 @@ pub(crate) const RESENT_PER_PASS: usize = 4096;
 pub(crate) const SHORTAGE_LASTS: Duration = secs(10);
 /// An actor is told what its client has received once that comes to this much.
 pub(crate) const REPORT_BYTES: usize = 2 << 10;
+/// An owner that is behind has channels narrowed once its mailboxes hold one part in this many of its pool for mail.
+/// That is about 3,000 small messages, each of which takes several times its weight.
+pub(crate) const MAIL_PARTS_TO_NARROW: usize = 32;
 /// No link between nodes is granted more than one part in this many of its receiver's pool for mail.
 pub(crate) const LINKS_TO_FILL_POOL: usize = 8;
 /// A link's receiver states a new limit once that differs by this much, or by a quarter of a small window.

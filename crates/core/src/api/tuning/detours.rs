@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use super::{ms, secs};
 
-/// A link is tried if its peer has said nothing for this long after it was sent mail.
+/// A link is checked if its peer has said nothing for this long after it was sent mail.
 pub(crate) const SILENCE_TO_DOUBT: Duration = ms(800);
+/// It is tried even though TCP is acknowledged, if its peer owes an answer and has said nothing for this long.
+pub(crate) const SILENCE_DESPITE_TCP: Duration = ms(1800);
 /// The link has this long to answer before a detour is tried too. A peer that is only slow then
 /// answers over the link first. All these times together stay well below what makes a client leave.
 pub(crate) const HEAD_START: Duration = ms(400);

@@ -1,9 +1,13 @@
 //! What keeps a node's work from growing with the size of its cluster.
 
-use super::variable;
+use std::time::Duration;
 
-/// How many nodes a log asks at once whether they can be reached, when it lacks a replica.
-pub(crate) const REPLICAS_SOUGHT_AT_ONCE: usize = 16;
+use super::{secs, variable};
+
+/// How many contacts a node of a large cluster has. A log that lacks a replica asks as many at once whether they can be reached.
+pub(crate) const CONTACTS: usize = 16;
+/// Each is replaced after about this long.
+pub(crate) const CONTACTS_LAST: Duration = secs(120);
 /// The most nodes whose clocks decide on a large step of the cluster's.
 pub(crate) const CLOCK_PANEL: usize = 32;
 

@@ -6,17 +6,19 @@ use super::liveness::TICK;
 
 /// What keeping a message costs beyond its own bytes, roughly.
 pub(crate) const OVERHEAD_BYTES: usize = 96;
-/// The silence after which a sender first sends again. It then doubles.
+/// The silence after which a sender first sends again, unless its node is late. It then doubles.
 pub const TICKS_TO_RESEND: u32 = 5;
 /// The longest that it gets.
 pub(crate) const MOST_TICKS_TO_RESEND: u32 = 40;
 /// The same as a time. By then an actor has heard from a client's new node, and from any sender that
 /// it has called back.
 pub(crate) const LONGEST_RESEND: Duration = TICK.saturating_mul(MOST_TICKS_TO_RESEND);
-/// How many of a node's senders may resend in a tick, on average.
+/// How many of a node's senders may resend in a tick, on average. A late node lets fewer.
 pub(crate) const RESENDS_PER_TICK: u32 = 16;
-/// A node whose mail has waited for this long says so, and again as often.
+/// A node whose mail has waited for this long says so, and tells its watchers again as often.
 pub(crate) const TICKS_BETWEEN_CALLS: u32 = 3;
+/// It tells an owner of the same shard again after this long, which is well within the time that a call counts for.
+pub(crate) const TICKS_TO_CALL_AGAIN: u32 = MOST_TICKS_TO_RESEND / 2;
 /// The mail between two nodes is late once it takes longer than this both ways.
 pub(crate) const LATE_ECHO: Duration = super::ms(150);
 /// A node that has had no tick for this long has stood still, and its actors then run a backlog at once.

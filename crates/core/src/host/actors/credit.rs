@@ -16,6 +16,7 @@ use super::slot::Slot;
 use crate::actor::{Backlog, LetterRoom, WaitingLine};
 use crate::api::tuning::credit::{
     Credit as Tuning, LETTER_BACKLOGS_PER_NODE, LINGERING_BYTES, LINGERING_POOL_BYTES,
+    MAIL_PARTS_TO_NARROW,
 };
 
 use crate::context::Context;
@@ -28,6 +29,8 @@ use crate::pool::Pool;
 #[derive(Default)]
 pub(super) struct Credit {
     mail: Pool,
+    /// All mail that waits for turns, with what the allowances cover.
+    all_mail: Pool,
     letters: Pool,
     lingering: Pool,
     laggards: Laggards,
@@ -52,6 +55,7 @@ pub(super) struct Account {
 #[derive(Default)]
 struct Drawn {
     mail: usize,
+    all_mail: usize,
     letters: usize,
     by_receiver: Backlogs,
     lingering: usize,
@@ -70,6 +74,13 @@ fn mail_pool_bytes(cx: &Context) -> usize {
 
 fn letter_pool_bytes(cx: &Context) -> usize {
     cx.config.pool_bytes(cx.config.letter_backlog_bytes.saturating_mul(LETTER_BACKLOGS_PER_NODE))
+}
+
+impl crate::host::Host {
+    /// Whether so much mail waits for turns that the gateways should [send less](crate::gateway::flight).
+    pub(crate) fn holds_much_mail(&self, cx: &Context) -> bool {
+        self.actors.credit.all_mail.free(mail_pool_bytes(cx) / MAIL_PARTS_TO_NARROW) == 0
+    }
 }
 
 impl Credit {
@@ -116,6 +127,7 @@ impl Credit {
     fn draw_mail(&mut self, tuning: &Tuning, account: &mut Account) {
         let beyond = account.held.iter().map(|it| it.saturating_sub(tuning.allowance_bytes));
         self.mail.draw(&mut account.drawn.mail, beyond.sum());
+        self.all_mail.draw(&mut account.drawn.all_mail, account.held.iter().sum());
     }
 
     /// Gives back all that a lost or departed actor has drawn. Those whom it has turned away go on waiting.
@@ -128,6 +140,7 @@ impl Credit {
     /// Gives back all that an actor has drawn.
     pub(super) fn close(&mut self, account: &mut Account) {
         self.mail.draw(&mut account.drawn.mail, 0);
+        self.all_mail.draw(&mut account.drawn.all_mail, 0);
         self.letters.draw(&mut account.drawn.letters, 0);
         self.laggards.count(&mut account.drawn.by_receiver, Backlogs::default());
         self.lingering.draw(&mut account.drawn.lingering, 0);
