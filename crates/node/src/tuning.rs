@@ -181,6 +181,10 @@ pub(crate) mod clients {
     /// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next
     /// commit.
     pub(crate) const BUSY_SOCKETS: f64 = 4.0;
+    /// A late pass of the loop makes the clients' thread wait longer for the next one. That effect halves in this time.
+    pub(crate) const LATE_PASS_HALF_LIFE: Duration = secs(2);
+    /// A client is told to wait for no longer than this, since it notices a death of its node that much later.
+    pub(crate) const LONGEST_WAIT_SECONDS: u32 = 16;
     /// How long ready sockets are counted to decide that, and the threads' work to decide on their number.
     pub(crate) const COUNTED_FOR: Duration = ms(50);
     /// What a frame counts for beyond its bytes, since even the smallest takes some work.
@@ -292,6 +296,9 @@ pub(crate) mod peers {
     pub(crate) const LONGEST_UNACKNOWLEDGED: Duration = secs(2);
     /// A starved peer reads late. What a link waits for that is taken from what its slow lane may wait.
     pub(crate) const LONGEST_UNREAD: Duration = secs(8);
+    /// A link that opened with its first message closes once it has carried none for this long.
+    pub(crate) const IDLE_LINK: Duration = secs(60);
+    const _: () = assert!(IDLE_LINK.as_secs() / 2 > 2 * LONGEST_UNREAD.as_secs());
     /// How often the kernel is asked whether a link's packets are being lost.
     pub(crate) const CHECK_FOR_CUTS_EVERY: Duration = Duration::from_millis(500);
     /// A link is checked for progress at least this often.
@@ -312,6 +319,8 @@ pub(crate) mod event_loop {
     pub(crate) const BULK_TIME: Duration = us(500);
     /// How long it may take in its peers' mail in one pass, or as long as all else has taken.
     pub(crate) const MAIL_TIME: Duration = ms(200);
+    /// A pass that takes events in for longer than this writes to its links meanwhile, or its peers would find it silent.
+    pub(crate) const LONGEST_SILENCE: Duration = ms(700);
     /// How long it may run cheap turns itself in one pass. The rest go to the workers, which takes two wake-ups
     /// and moves their actors to another core's cache.
     pub(crate) const OWN_JOBS_TIME: Duration = ms(1);

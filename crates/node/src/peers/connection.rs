@@ -42,6 +42,9 @@ pub(super) struct Connection {
     pub(super) remote: SocketAddr,
     pub(super) stage: Stage,
     pub(super) since: Instant,
+    pub(super) was_accepted: bool,
+    /// When it last brought bytes.
+    pub(super) read_at: Instant,
     pub(super) input: Frames,
     pub(super) output: Frames,
     /// Mail that joins `output` when that is short again, and the other side has granted credit.
@@ -80,6 +83,8 @@ impl Connection {
             remote,
             stage,
             since: now,
+            was_accepted: stage == Stage::Accepted,
+            read_at: now,
             input: Frames::default(),
             output: Frames::default(),
             slow_lane: SlowLane::default(),
@@ -167,6 +172,12 @@ impl Connection {
 
     pub(super) fn has_backlog(&self) -> bool {
         self.slow_lane.bytes.all > 0
+    }
+
+    /// How long it has carried nothing either way, with nothing waiting.
+    pub(super) fn idle_for(&self, now: Instant) -> Duration {
+        let used_at = self.wrote_at.map_or(self.read_at, |at| at.max(self.read_at));
+        if self.queued_bytes() > 0 { Duration::ZERO } else { now - used_at }
     }
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {

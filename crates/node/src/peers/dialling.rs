@@ -14,15 +14,18 @@ use super::{
     connection::{Connection, Stage},
     frames::{Frame, invalid},
     hello::Hello,
+    link::Link,
 };
 use crate::tuning::peers::{
-    ACCEPT_RETRY, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP, MUTE_TIMEOUT,
+    ACCEPT_RETRY, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP, IDLE_LINK,
+    MUTE_TIMEOUT,
 };
 
 impl<M: Cargo> Peers<M> {
     /// Keeps a link to this node from now on.
     pub(crate) fn link(&mut self, node: NodeId, address: SocketAddr, now: Instant) {
         self.introduce(node, address, now);
+        self.links.entry(node).and_modify(|link| link.is_kept = true);
         if let Some(link) = self.links.get_mut(&node).filter(|it| it.dial_at.is_none()) {
             self.next_idle_dial = self.next_idle_dial.max(now) + IDLE_DIAL_GAP;
             let wait = if self.greeter.me > node { HEAD_START } else { Duration::ZERO };
@@ -31,7 +34,7 @@ impl<M: Cargo> Peers<M> {
         }
     }
 
-    /// Keeps a link to this node once there is a message for it, or it has dialled.
+    /// Has a link to this node while there are messages for it or from it.
     pub(crate) fn introduce(&mut self, node: NodeId, address: SocketAddr, now: Instant) {
         if node == self.greeter.me {
             return;
@@ -73,6 +76,22 @@ impl<M: Cargo> Peers<M> {
                 tracing::debug!(%node, %address, %why, "can't dial a peer");
                 self.redial(node, now);
             }
+        }
+    }
+
+    /// Closes the connections that have long carried nothing. Only the acceptor does, since it knows that the
+    /// other end can dial. If a message crosses the close, its sender's end isn't idle, and dials again as after any break.
+    pub(super) fn close_idle(&mut self, now: Instant) {
+        let is_idle = |(token, it): (&Token, &Connection)| {
+            let Stage::Up(node) = it.stage else { return None };
+            let may_close = |link: &Link| !link.is_kept && link.address.is_some();
+            (it.was_accepted
+                && it.idle_for(now) >= IDLE_LINK
+                && self.links.get(&node).is_some_and(may_close))
+            .then_some(*token)
+        };
+        for token in Vec::from_iter(self.connections.iter().filter_map(is_idle)) {
+            self.close(token, &io::Error::other("it was idle"), now);
         }
     }
 

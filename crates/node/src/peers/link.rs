@@ -18,9 +18,11 @@ pub(super) struct Link {
     pub(super) waiting: Option<(Frames, Instant)>,
     /// The serial of the hello that it was last made with.
     pub(super) serial: u64,
-    /// Absent until the link is first needed.
+    /// Absent until the link is needed.
     pub(super) dial_at: Option<Instant>,
     pub(super) failures: u32,
+    /// Whether it stays open however long it is idle.
+    pub(super) is_kept: bool,
 }
 
 impl Link {

@@ -99,6 +99,60 @@ fn a_link_that_is_not_needed_opens_with_its_first_message() {
     assert_eq!(b.heard, [Up(a.id), Message(a.id, "first".into())]);
 }
 
+/// Two ends whose link has opened for a message from the first.
+fn pair_linked_by_need() -> [End; 2] {
+    let [mut a, mut b] = pair(true);
+    a.peers.introduce(b.id, b.peers.local_address().unwrap(), Instant::now());
+    b.peers.introduce(a.id, a.peers.local_address().unwrap(), Instant::now());
+    a.send(b.id, "first");
+    run(&mut a, &mut b, |_, b| b.heard.len() == 2);
+    run_from(Instant::now(), [&mut a, &mut b]);
+    [a, b]
+}
+
+/// Gives both ends passes for two seconds of their time, which is more than any redial takes.
+fn run_from(time: Instant, mut ends: [&mut End; 2]) {
+    for step in 0..100 {
+        ends.iter_mut().for_each(|end| end.pass_at(time + Duration::from_millis(20 * step)));
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn such_a_link_closes_once_it_is_idle_and_opens_again_from_either_end() {
+    let [mut a, mut b] = pair_linked_by_need();
+    let began = Instant::now();
+    run_from(began + IDLE_LINK * 3 / 4, [&mut a, &mut b]);
+    assert_eq!(a.peers.connections.len(), 1);
+    run_from(began + IDLE_LINK * 2, [&mut a, &mut b]);
+    assert!(a.peers.connections.is_empty() && b.peers.connections.is_empty());
+    assert_eq!(a.heard, [Up(b.id)]);
+
+    b.send(a.id, "again");
+    run(&mut a, &mut b, |a, _| a.heard.len() == 3);
+    assert_eq!(a.heard[1..], [Up(b.id), Message(b.id, "again".into())]);
+}
+
+#[test]
+fn a_message_that_crosses_that_close_has_both_ends_told_of_a_new_link() {
+    let [mut a, mut b] = pair_linked_by_need();
+    let (began, late) = (Instant::now(), Instant::now() + IDLE_LINK * 2);
+    run_from(began + IDLE_LINK * 3 / 4, [&mut a, &mut b]);
+    b.pass_at(late);
+    a.send(b.id, "lost");
+    a.peers.flush(late);
+    run_from(late, [&mut a, &mut b]);
+    assert_eq!((a.heard, &b.heard[2..]), (vec![Up(b.id), Up(b.id)], &[Up(a.id)][..]));
+}
+
+#[test]
+fn a_link_of_a_small_cluster_stays_open_however_long_it_is_idle() {
+    let [mut a, mut b] = pair_linked_by_need();
+    b.link(&a);
+    run_from(Instant::now() + IDLE_LINK * 2, [&mut a, &mut b]);
+    assert_eq!((a.peers.connections.len(), a.heard), (1, vec![Up(b.id)]));
+}
+
 #[test]
 fn frames_are_abbreviated_only_between_nodes_with_the_same_dictionary() {
     let with = |end: End, word: &str| {
