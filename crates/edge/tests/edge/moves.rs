@@ -334,6 +334,29 @@ fn assert_doubt_after_a_move(bytes: usize) {
     assert!(matches!(events[..], [EdgeEvent::InDoubt(_)]), "{events:?}");
 }
 
+/// Its gateway would close a connection that was probed, and then stayed quiet for a minute.
+#[test]
+fn a_client_is_not_quiet_while_its_packets_wait_at_a_late_source() {
+    let limits = Limits { silence: Duration::from_secs(4), ..Limits::default() };
+    let Some([a, b]) = two_hosts_with(limits, None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    let moved = a.move_socket(&b);
+    thread::sleep(Duration::from_millis(50));
+    let is_quiet = [None, Some(Duration::from_secs(10))].map(|lag| {
+        b.act(DoorAction::Lag(lag));
+        let checked = |event| match event {
+            EdgeEvent::Checked(_, check) => Some(!check.quiet_for.is_zero()),
+            _ => None,
+        };
+        b.0.with(move |edge| {
+            edge.check_outflow(moved);
+            std::iter::from_fn(|| edge.poll()).find_map(checked)
+        })
+    });
+    assert_eq!(is_quiet, [Some(true), Some(false)]);
+}
+
 #[test]
 fn a_response_that_is_on_its_way_moves_with_its_door() {
     let Some([a, b]) = two_hosts(None) else { return };

@@ -107,7 +107,8 @@ impl Partition {
         let now = Instant::now();
         self.translator.acks_by = now + shared.ack_delay;
         self.translator.is_loop_stuck = shared.pulse.has_stopped(now);
-        self.translator.is_starved = shared.commands.beat.lock().is_starved;
+        self.translator.least_wait =
+            shared.pulse.least_wait().max(shared.commands.beat.lock().is_starved.into());
         for (after, connection, action) in mem::take(&mut self.waiting) {
             self.act(shared, after, connection, action);
         }

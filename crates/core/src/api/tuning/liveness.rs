@@ -47,9 +47,9 @@ pub(crate) const DEATH_SHOWS_WITHIN: Duration = ms(700);
 pub(crate) const TIMEOUTS_STARTING: u32 = 4;
 /// A timeout grows by this many times the time that few round trips exceed, since TCP doubles its
 /// wait with each loss.
-pub(crate) const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
+pub const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
 /// The most times as long that a timeout gets.
-pub(crate) const MOST_TIMEOUT_STRETCH: u32 = 10;
+pub const MOST_TIMEOUT_STRETCH: u32 = 10;
 /// How many neighbours' wall clocks a node compares its own with. Two wrong ones among the five are overruled.
 pub(crate) const CLOCKS_COMPARED: usize = WATCHERS + 1;
 /// Clocks agree if they differ by no more than this.

@@ -2,7 +2,7 @@
 //!
 //! A kernel takes megabytes at once and sends them for many seconds, so only it can tell.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_core::{
     api::client::{Check, Outflow},
@@ -90,12 +90,12 @@ impl Table {
         let Some(connection) = find(&mut self.slots, id) else { return };
         if connection.stage == Stage::Live {
             let sending = connection.sending();
-            // TCP's acknowledgements wait in a late passage too.
+            // TCP's acknowledgements wait in a late passage, and so does all that the client sends.
             let outflow =
                 if has_late_packets { Outflow::Queued } else { connection.outflow(&sending) };
             let taken_bytes = connection.take_progress();
             let held_bytes = connection.stream.output_memory();
-            let quiet_for = connection.quiet_for();
+            let quiet_for = if has_late_packets { Duration::ZERO } else { connection.quiet_for() };
             let check = Check { outflow, held_bytes, taken_bytes, quiet_for };
             self.events.push_back(EdgeEvent::Checked(id, check));
         }
