@@ -15,6 +15,8 @@ Two smaller causes showed in the profile and the log.
 
 ## What was chosen
 
+*An owner now says so only [while it holds much mail](lateness.md).*
+
 An owner whose work has waited for 250 ms, or that has no lease, says so once a tick to each gateway that sends it a message. A library's channel to that owner narrows to three messages
 once its oldest has been under way for 500 ms. Each prompt acknowledgement widens it by one, so it doubles with each round trip.
 
