@@ -38,7 +38,15 @@ The failed runs of `fleet-200` had 1,754, 238, 42 and 1 reconnects, and a node t
 Three smaller changes take work from such a node. The probes of one client that it finds in one pass cause one write. It tells clients to wait for as long as two passes take, and goes on answering pings from the clients' thread for as long as its peers would wait.
 And by reading, a probed connection was closed as quiet although its packets waited in the node's own moving door.
 
-RESULTS
+These are single runs of test builds, on six cores of a machine with a load of over 100. So they show no gain in time, and each change's own gain is unmeasured.
+
+| workload | code | main number, s | dials | reconnects |
+| --- | --- | --- | --- | --- |
+| 12 nodes, five at 0.02 cores for 60 s | the table's changes | 70 | 50,559 | **1** |
+| | and pings answered for longer | 70 | 50,992 | **2,089**, by a false death |
+| | all | 72 | 43,634 | 0 |
+| 16 nodes at 0.08 cores for 30 s, both at the same time, with generators that lagged by over 2 s | before | 40 | 5,496 | 0 |
+| | all | 36 | 4,206 | 0 |
 
 ## Wrong guesses
 

@@ -97,11 +97,6 @@ impl Shared {
 }
 
 impl Connection {
-    /// Whether its actor's log knows where and what to deliver. That log has the join, but not all of a later attach.
-    fn is_as_joined(&self, state: &ChannelState) -> bool {
-        self.epoch.hops == 0 && state.has_joined_here
-    }
-
     /// The channel as a digest names it, unless its attach would say more.
     fn digest_of(&mut self, cx: &Context, channel: Channel) -> Option<IdleChannel> {
         let state = self.channels.get_mut(&channel)?;
@@ -141,7 +136,7 @@ impl Gateway {
     pub(crate) fn reroute_within(&mut self, cx: &mut Context, range: Range, span: Duration) {
         let channels = self.shared.channels_to(range).collect();
         self.attach_within(cx, channels, (Duration::ZERO, span), |connection, state| {
-            !span.is_zero() && connection.is_as_joined(state)
+            !span.is_zero() && state.is_holder_logged(connection.epoch)
         });
         self.shared.disconnect_notices.reroute(cx, range);
     }
