@@ -52,6 +52,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Copy-on-write collections](collections.md): one tree under `Map`, `Set`, `List` and `Blob`, the fold, and what a turn costs.
 - [Rolling back a release that added a kind](rolling-back-a-kind.md): why the last new node got all actors, and how a roll learns of a refusal.
 - [Changing the list of doors](changing-doors.md): which list counts while the nodes have two.
+- [Rolling upgrades of Decant itself](rolling-upgrades.md): one version in the directory, and why gates are in the values.
 - [Going back](going-back.md): why one changed kind no longer stops a quarter of all actors.
 - [Backups](backups.md): a consistent cut that nobody waits for, and going on when a log is lost.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.

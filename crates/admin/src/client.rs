@@ -278,6 +278,11 @@ impl Client {
         self.order_node(node, "set-clock", &()).await
     }
 
+    /// Raises the cluster's version to that of its nodes and forwarders. Older builds are barred from then on.
+    pub async fn finish_upgrade(&self) -> Answer<()> {
+        self.clone().with_timeout(self.timeout + ACTOR_TIME).order("/v1/upgrade/finish", &()).await
+    }
+
     /// The actors that are kept from running.
     pub async fn quarantined(&self) -> Answer<Vec<Quarantined>> {
         self.get("/v1/quarantine").await

@@ -61,6 +61,9 @@ enum Command {
     Uncordon(drain::Uncordon),
     /// Drain nodes a few at a time, run a command for each, and wait for its return
     Roll(roll::Roll),
+    /// End an upgrade of Decant, once a roll has brought the new build everywhere
+    #[command(subcommand)]
+    Upgrade(commands::upgrade::Command),
     /// List the actors that are kept from running because a turn never ended
     Quarantine(actors::Quarantine),
     /// List the clients' connections, with their subjects and keys
@@ -135,6 +138,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::AcceptStore(it) => it.run(&access.connect().await?, output).await,
         Command::Uncordon(it) => it.run(&access.connect().await?, output).await,
         Command::Roll(it) => it.run(&access.connect_for_a_view().await?, output).await,
+        Command::Upgrade(it) => it.run(&access.connect_for_a_view().await?, output).await,
         Command::Quarantine(it) => access.list(async |cluster| it.run(cluster, output).await).await,
         Command::Connections(it) => {
             access.list(async |cluster| it.run(cluster, output).await).await

@@ -1,4 +1,4 @@
-//! Whether a node's settings fit those of the cluster that it is about to join.
+//! Whether a node's build and settings fit those of the cluster that it is about to join.
 //!
 //! Every setting that is not named here may differ between nodes, and so can be changed by a roll.
 
@@ -6,6 +6,7 @@ use crate::api::config::{Identity, Terms};
 use crate::api::directory::FRONT;
 use crate::api::operator::Standing;
 use crate::cluster::front_record::FrontRecord;
+use crate::cluster::upgrade;
 use crate::cluster::view::View;
 
 /// Why a node may not join.
@@ -13,12 +14,15 @@ use crate::cluster::view::View;
 pub enum Unfit {
     /// The setting with this key is at fault, as the sentence explains.
     Setting(&'static str, String),
+    /// Its build of Decant is too old or too new, as the sentence explains.
+    Build(String),
 }
 
 /// Judges a node by all keys of the directory.
 pub fn check(me: &Identity, directory: Vec<(String, String)>) -> Result<(), Unfit> {
     let mut view = View::default();
     view.load(directory);
+    upgrade::terms_of_join(&view, &me.name, me.versions).map_err(Unfit::Build)?;
     others(&view, me).try_for_each(|other| check_beside(&me.terms, other))?;
     let front = view.value::<FrontRecord>(FRONT).filter(|it| !it.forwarders.is_empty());
     let conflict = || me.terms.front?.conflict("each forwarder", &front?.layout);

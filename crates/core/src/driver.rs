@@ -18,7 +18,7 @@ use crate::api::observed::Trace;
 use crate::api::{backup, client, directory, disk, door, front, objects, operator, trust, work};
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId, Range};
 pub use crate::jobs::{Done, Job};
-pub use crate::peer::{PEER_VERSIONS, PeerMessage, decode_from_peer, encode_for_peers};
+pub use crate::peer::PeerMessage;
 
 /// Something that happened outside.
 #[derive(Debug)]
@@ -159,6 +159,8 @@ pub enum RestartReason {
     DeclaredDead,
     #[error("another node took its name while it joined")]
     NameTaken,
+    #[error("the cluster's version changed while it joined")]
+    VersionChanged,
     #[error(
         "its log is full, and it alone lacks both the object store and the directory; \
          the other nodes will recover its actors"

@@ -4,8 +4,61 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// Appends a value to `out`.
+use crate::version::Version;
+
+/// A stored value that needs more than the first version's layout begins with this and its version. Any other
+/// begins with a number or with its type's mark, and postcard writes no number so.
+const VERSION_MARK: [u8; 2] = [0x80, 0];
+/// The most that the mark and the version take.
+pub(crate) const VERSION_BYTES: usize = VERSION_MARK.len() + 2;
+
+/// Appends a value to `out`, in the earliest layout that holds all of it.
 pub fn encode_into(out: &mut Vec<u8>, value: &impl Serialize) {
+    append_from(Version::FIRST, out, value, |out, version| {
+        if version > Version::FIRST {
+            append(out, &(VERSION_MARK, version));
+        }
+    });
+}
+
+/// Appends a value that another node will read, behind the version of its layout, and returns that version.
+/// A caller that passes it as `least` the next time saves a second try.
+pub fn encode_for_peers(out: &mut Vec<u8>, least: Version, value: &impl Serialize) -> Version {
+    append_from(least.max(Version::OLDEST), out, value, |out, version| append(out, &version))
+}
+
+/// Reads what [`encode_for_peers`] has written. An unknown layout is an error, and is never misread.
+pub fn decode_from_peer<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    let (version, rest) =
+        postcard::take_from_bytes::<Version>(bytes).map_err(|it| it.to_string())?;
+    if !Version::OF_PEERS.contains(&version.0) || version < Version::FIRST {
+        let own = Version::NEWEST;
+        return Err(format!(
+            "it is of version {version}, which a build of version {own} can't read"
+        ));
+    }
+    version.lay_out(|| postcard::from_bytes(rest)).0.map_err(|it| it.to_string())
+}
+
+fn append_from(
+    mut version: Version,
+    out: &mut Vec<u8>,
+    value: &impl Serialize,
+    name: impl Fn(&mut Vec<u8>, Version),
+) -> Version {
+    let start = out.len();
+    loop {
+        name(out, version);
+        let ((), needed) = version.lay_out(|| append(out, value));
+        if needed == version {
+            return version;
+        }
+        out.truncate(start);
+        version = needed;
+    }
+}
+
+fn append(out: &mut Vec<u8>, value: &impl Serialize) {
     postcard::serialize_with_flavor(value, Appending(out))
         .expect("plain data can always be encoded");
 }
@@ -53,9 +106,21 @@ pub(crate) fn encoded_len(value: &impl Serialize) -> usize {
 
 /// Takes the first value off `bytes`.
 pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes)?;
+    let (value, rest) = take_version(bytes)?.lay_out(|| postcard::take_from_bytes(bytes)).0?;
     *bytes = rest;
     Ok(value)
+}
+
+/// Takes the version of the first value's layout off `bytes`.
+pub(crate) fn take_version(bytes: &mut &[u8]) -> postcard::Result<Version> {
+    let Some(rest) = bytes.strip_prefix(&VERSION_MARK) else { return Ok(Version::FIRST) };
+    let version;
+    (version, *bytes) = postcard::take_from_bytes(rest)?;
+    if version <= Version::NEWEST {
+        Ok(version)
+    } else {
+        Err(postcard::Error::DeserializeBadEncoding)
+    }
 }
 
 /// A record, an entry or a runtime state. Each tells its own format, since an image can mix formats, and
@@ -106,9 +171,10 @@ pub(crate) use stored;
 
 /// Takes the first value off `bytes`, whichever format it has.
 pub(crate) fn take_stored<'a, T: Stored<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<T> {
+    let version = take_version(bytes)?;
     let Some(rest) = bytes.strip_prefix(T::MARK) else { return T::take_format_8(bytes) };
     *bytes = rest;
-    T::take_marked(bytes)
+    version.lay_out(|| T::take_marked(bytes)).0
 }
 
 /// Converts a value to a type that decodes what it encodes.

@@ -10,6 +10,7 @@ pub mod api;
 pub mod driver;
 pub mod ids;
 pub mod time;
+pub mod version;
 
 mod actor;
 mod backup;

@@ -4,6 +4,7 @@ use decant_layers::{faults, sources};
 
 /// From the bottom to the top. Modules of one layer may not use each other.
 const LAYERS: &[&[&str]] = &[
+    &["version"],
     &["time", "encoding", "cache"],
     &["ids"],
     &["range_map", "pool"],

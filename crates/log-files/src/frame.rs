@@ -13,14 +13,15 @@
 
 use decant_core::api::disk::READ_FORMATS;
 use decant_core::ids::{DiskId, Index, NodeId, SegmentId};
+use decant_core::version::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::BLOCK;
 
-/// What each frame is stamped with. It doesn't rise with what the batches may hold, or a node's first write
-/// would lock the release out that it may have to go back to.
-pub(crate) const FORMAT: u32 = 14;
+/// What each frame is stamped with. It is never above the cluster's version, or a node's first write would lock
+/// out the release that it may have to go back to. The directory bars a build that can't read the batches.
+pub(crate) const FORMAT: u32 = Version::OLDEST.0;
 pub(crate) const HEADER_BYTES: usize = 48;
 /// No record is longer than this, without its batch.
 pub(crate) const RECORD_BYTES: usize = 40;
@@ -187,5 +188,10 @@ fn field<const N: usize>(header: &[u8], at: usize) -> [u8; N] {
 #[test]
 fn formats_of_frames_change_only_with_their_stamp() {
     let layout = decant_layouts::Layout::of(|it| _ = Record::deserialize(it.walker()).unwrap());
-    decant_layouts::pin(&format!("frames-{FORMAT}"), &layout, "raise FORMAT");
+    // An earlier build would take an unknown record for damage.
+    decant_layouts::pin(
+        "frames",
+        &layout,
+        "stamp each frame that has a new record with its gate's version",
+    );
 }

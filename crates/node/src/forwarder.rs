@@ -25,7 +25,7 @@ use tokio::{
 
 use crate::{
     clock::Clock,
-    config::{ConfigError, ForwarderConfig},
+    config::{ConfigError, ForwarderConfig, versions},
     error::Error,
     files::FileBudget,
     inbox::{Inbox, Input},
@@ -69,6 +69,7 @@ pub fn forward(config: &ForwarderConfig) -> Result<(), Error> {
                 return Ok(());
             }
             ForwarderEnding::Refused(why) => return Err(ConfigError::key("front", why).into()),
+            ForwarderEnding::OtherVersion(why) => return Err(ConfigError::Release(why).into()),
             ForwarderEnding::Removed => {
                 tracing::warn!("it was removed, since it didn't reach the nodes, and joins again");
                 thread::sleep(PAUSE_AFTER_A_CRASH);
@@ -113,8 +114,14 @@ impl Run {
                 })?;
         let port = config.peers.advertise.unwrap_or(peers.local_address()?).port();
         let address = SocketAddrV4::new(settings.host, port);
-        let forwarder =
-            Forwarder::new(id, config.name.clone(), address, settings.layout, random()? as u32);
+        let forwarder = Forwarder::new(
+            id,
+            config.name.clone(),
+            address,
+            settings.layout,
+            versions(config.hold_version),
+            random()? as u32,
+        );
 
         let inbox = sleeper.queue.clone();
         let front =

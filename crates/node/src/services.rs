@@ -309,7 +309,7 @@ impl NodeHandle for Admin {
         url: String,
         manifest: Option<Manifest>,
     ) -> Pin<Box<dyn Future<Output = Result<(), ClientError>> + Send>> {
-        Box::pin(self.backups.clone().close(url, manifest))
+        Box::pin(self.backups.clone().close(url, manifest, self.directory.clone()))
     }
 
     fn directory(&self) -> Option<Directory> {

@@ -387,6 +387,7 @@ fn identity(id: NodeId, app: &App) -> Identity {
         max_actors: u32::MAX.into(),
         game_version: app.version,
         build: app.build(0),
+        versions: decant_core::version::Versions::OWN,
         kinds: app.schema.kinds(),
         created_only_by: app.game.created_only_by(),
         cores: config().workers,

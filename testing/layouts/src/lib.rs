@@ -6,7 +6,62 @@
 
 mod walker;
 
-pub use walker::{Layout, Walker};
+use std::ops::RangeInclusive;
+
+pub use walker::{Gates, Layout, Walker};
+
+const RECIPE: &str = "see \"Changing what nodes send or store\" in CONTRIBUTING.md";
+
+/// Pins the layout of the newest of these versions, and demands that it has only gained gated parts since each other.
+pub fn check(
+    name: &str,
+    versions: RangeInclusive<u32>,
+    mut walk: impl FnMut(&mut Layout),
+) -> Gates {
+    let mut gates = Gates::new();
+    check_text(name, versions, |version| {
+        let text;
+        (text, gates) = Layout::as_of(version, &mut walk);
+        text
+    });
+    gates
+}
+
+/// The same for what is packed by hand. `text_of` gives a paragraph for each example that a version has.
+pub fn check_text(
+    name: &str,
+    versions: RangeInclusive<u32>,
+    mut text_of: impl FnMut(u32) -> String,
+) {
+    let (oldest, newest) = versions.into_inner();
+    for version in oldest..newest {
+        // No release had a version that has no file.
+        let Ok(pinned) = std::fs::read_to_string(path_of(&format!("{name}-{version}"))) else {
+            continue;
+        };
+        if let Some(changed) = first_changed(&pinned, &text_of(version)) {
+            panic!(
+                "version {version} has the following, which has changed without a gate; {RECIPE}\n{changed}"
+            );
+        }
+    }
+    pin(&format!("{name}-{newest}"), &text_of(newest), RECIPE);
+}
+
+/// The first type of the `old` layout that the `new` one doesn't have as it was.
+pub fn first_changed<'a>(old: &'a str, new: &str) -> Option<&'a str> {
+    let kept = Vec::from_iter(new.split("\n\n").map(str::trim_end));
+    old.split("\n\n").map(str::trim_end).find(|it| !kept.contains(it))
+}
+
+/// Fails on a gate of the wire that is from before the `oldest` version of this build.
+pub fn require_young(gates: &Gates, oldest: u32) {
+    let old = Vec::from_iter(gates.iter().filter(|(version, _)| *version < oldest));
+    assert!(
+        old.is_empty(),
+        "these gates are older than one release, so remove them; {RECIPE}: {old:?}"
+    );
+}
 
 /// The folder of the crate whose test runs.
 pub fn path_of(name: &str) -> String {

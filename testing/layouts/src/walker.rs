@@ -3,29 +3,50 @@
 //! Each field and each variant gets one line, in the order in which postcard writes or numbers them.
 
 use std::any::type_name;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeSeed, Deserializer, SeqAccess, Visitor};
+
+/// Each `Gate` and `Since` in some layouts: its version, and the name of the type that has it.
+pub type Gates = BTreeSet<(u32, &'static str)>;
+
+/// The text of a gate that the layout's version doesn't open.
+const CLOSED: &str = "a closed gate";
 
 /// The structs and enums that the walks have met.
 pub struct Layout {
     /// By short and full name. A variant has no line until a walk has taken it.
     types: BTreeMap<(String, &'static str), Vec<Option<String>>>,
     random: fastrand::Rng,
+    /// The version whose layout this is.
+    pub version: u32,
+    gates: Gates,
+    /// The structs and enums that the walk is in.
+    path: Vec<&'static str>,
 }
 
 impl Layout {
     /// Calls `walk` until it has taken every variant.
-    pub fn of(mut walk: impl FnMut(&mut Self)) -> String {
-        let mut layout = Self { types: BTreeMap::new(), random: fastrand::Rng::with_seed(0) };
+    pub fn of(walk: impl FnMut(&mut Self)) -> String {
+        Self::as_of(u32::MAX, walk).0
+    }
+
+    /// The same without all that is newer than `version`. An open gate leaves no trace, so it can be removed.
+    pub fn as_of(version: u32, mut walk: impl FnMut(&mut Self)) -> (String, Gates) {
+        let (types, gates, path) = Default::default();
+        let mut layout = Self { types, random: fastrand::Rng::with_seed(0), version, gates, path };
         while layout.types.is_empty() || layout.types.values().flatten().any(Option::is_none) {
             walk(&mut layout);
         }
         let types = layout.types.into_iter().map(|((name, _), lines)| {
-            String::from_iter(lines.into_iter().flatten().map(|line| format!("{name}{line}\n")))
+            let mut lines =
+                Vec::from_iter(lines.into_iter().flatten().filter(|it| !it.ends_with(": ")));
+            // Anywhere but at the end, a new variant changes the numbers of the others.
+            while lines.pop_if(|it| it.starts_with("::") && it.contains(CLOSED)).is_some() {}
+            String::from_iter(lines.iter().map(|line| format!("{name}{line}\n")))
         });
-        Vec::from_iter(types).join("\n")
+        (Vec::from_iter(types).join("\n"), layout.gates)
     }
 
     /// A decoder that makes up a value. Each list has one item, and no option is empty.
@@ -132,7 +153,9 @@ impl<'de> Deserializer<'de> for Walker<'_> {
         len: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        let (value, texts) = self.items(len, |items| visitor.visit_seq(items));
+        let (value, mut texts) = self.items(len, |items| visitor.visit_seq(items));
+        texts.retain(|it| !it.is_empty());
+        let len = texts.len();
         self.describe(match len > 2 && texts.iter().all(|it| *it == texts[0]) {
             true => format!("[{}; {len}]", texts[0]),
             false => format!("({})", texts.join(", ")),
@@ -151,12 +174,22 @@ impl<'de> Deserializer<'de> for Walker<'_> {
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         visitor: V,
     ) -> Result<V::Value, Error> {
         let mut text = String::new();
         let inner = Walker { layout: self.layout, text: Some(&mut text) };
         let value = visitor.visit_newtype_struct(inner);
+        if let Some((_, rest)) = type_name::<V::Value>().split_once(&format!("version::{name}<")) {
+            let version = rest.split([',', '>']).next().and_then(|it| it.parse().ok());
+            let version = version.expect("a gate's first parameter is its version");
+            self.layout.gates.extend(self.layout.path.last().map(|it| (version, *it)));
+            if name == "Gate" {
+                text = if version > self.layout.version { CLOSED.into() } else { String::new() };
+            }
+            self.describe(text);
+            return value;
+        }
         let name = self.layout.note::<V::Value>((0, 1), format!("({text})"));
         self.describe(name);
         value
@@ -168,7 +201,9 @@ impl<'de> Deserializer<'de> for Walker<'_> {
         fields: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        self.layout.path.push(type_name::<V::Value>());
         let (value, texts) = self.items(fields.len(), |items| visitor.visit_seq(items));
+        self.layout.path.pop();
         let mut name = String::new();
         for (number, (field, text)) in fields.iter().zip(texts).enumerate() {
             let line = format!(".{field}: {text}");
@@ -185,8 +220,10 @@ impl<'de> Deserializer<'de> for Walker<'_> {
         visitor: V,
     ) -> Result<V::Value, Error> {
         let (number, mut text) = (self.layout.random.usize(..variants.len()), String::new());
+        self.layout.path.push(type_name::<V::Value>());
         let inner = Walker { layout: self.layout, text: Some(&mut text) };
         let value = visitor.visit_enum(Variant(inner, number as u32));
+        self.layout.path.pop();
         let line = format!("::{}{text}", variants[number]);
         let name = self.layout.note::<V::Value>((number, variants.len()), line);
         self.describe(name);
@@ -244,7 +281,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_> {
     fn newtype_variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Result<T::Value, Error> {
         let mut text = String::new();
         let value = seed.deserialize(Walker { layout: self.0.layout, text: Some(&mut text) });
-        self.0.describe(format!("({text})"));
+        self.0.describe(if text.is_empty() { text } else { format!("({text})") });
         value
     }
 
@@ -258,7 +295,11 @@ impl<'de> de::VariantAccess<'de> for Variant<'_> {
         visitor: V,
     ) -> Result<V::Value, Error> {
         let (value, texts) = self.0.items(fields.len(), |items| visitor.visit_seq(items));
-        let fields = fields.iter().zip(texts).map(|(field, text)| format!("{field}: {text}"));
+        let fields = fields
+            .iter()
+            .zip(texts)
+            .filter(|(_, text)| !text.is_empty())
+            .map(|(field, text)| format!("{field}: {text}"));
         self.0.describe(format!(" {{ {} }}", Vec::from_iter(fields).join(", ")));
         value
     }

@@ -26,6 +26,7 @@ mod scenes;
 mod sight;
 mod state;
 mod story;
+mod upgrade;
 mod world;
 
 pub use check::{Promise, Violation};

@@ -54,6 +54,8 @@ pub(crate) struct Operator {
     pub(crate) restarted: bool,
     /// Whether nodes start with the newer game.
     pub(crate) upgraded: bool,
+    /// The ids of the nodes and forwarders that have run the older build of Decant.
+    pub(crate) old_builds: Vec<String>,
     /// The nodes that are to stop once they have saved every actor, and since when.
     pub(crate) stopping: BTreeMap<NodeId, Micros>,
     /// The nodes that have taken an order to stop. Once all have, each stops and starts again.
@@ -219,6 +221,12 @@ impl World {
                 Command::Where(_) | Command::Backup(_) | Command::SaveAll | Command::Stop { .. },
                 _,
             ) => {}
+            (Command::FinishUpgrade, Ok(_)) if self.is_upgraded() => {
+                self.totals.count("upgrades finished", 1)
+            }
+            (Command::FinishUpgrade, Err(Refusal::OlderBuildsRun(_))) => {
+                self.totals.count("upgrades that an old build held up", 1)
+            }
             (Command::Move { .. }, Ok(_)) => self.totals.named_moves += 1,
             (order, reply) => self.note(|| format!("n{host} to operator: {order:?}: {reply:?}")),
         }

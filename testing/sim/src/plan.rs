@@ -78,6 +78,8 @@ pub struct Plan {
     pub adds_rooms: bool,
     /// Whether nodes list a spare door, or don't, by the time at which they start.
     pub changes_doors: bool,
+    /// If Decant itself is being upgraded, how many of the first nodes run its older build.
+    pub old_builds_percent: Option<u8>,
 }
 
 /// A door that players know of only if a node names it.
@@ -134,6 +136,9 @@ impl Plan {
             && !(plan.config.doors.doors.is_empty()
                 || plan.config.front.is_some()
                 || plan.is_gentle());
+        let rng = &mut Rng::with_seed(seed ^ 0x7570_6772);
+        plan.old_builds_percent = (rng.u8(..3) == 0).then(|| pick(rng, &[0, 0, 30]));
+        plan.encode |= plan.old_builds_percent.is_some();
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
         plan.lends_gateways = Rng::with_seed(seed ^ 0x6c65_6e64).u8(..3) == 0;
         let is_plain = plan.faults.contains(&Fault::Blackout) && plan.lasting().is_empty();
@@ -190,6 +195,7 @@ impl Plan {
             changes_rooms: true,
             adds_rooms: false,
             changes_doors: false,
+            old_builds_percent: None,
             turn_time: None,
         };
         if plan.config.retention_bytes < 1 << 20 {

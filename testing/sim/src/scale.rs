@@ -52,6 +52,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         changes_rooms: true,
         adds_rooms: false,
         changes_doors: false,
+        old_builds_percent: None,
         flawed: false,
         long_timers: false,
         real_time: Default::default(),

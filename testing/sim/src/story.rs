@@ -157,6 +157,9 @@ impl World {
     }
 
     pub(crate) fn found(&mut self) -> Verdict {
+        if self.plan.old_builds_percent.is_some() {
+            self.begin_at_the_old_version()?;
+        }
         for _ in 0..self.plan.nodes {
             let host = self.add_machine();
             let delay = self.rng.u64(..100 * MILLISECOND);
@@ -171,6 +174,7 @@ impl World {
     pub(crate) fn storm(&mut self) -> Verdict {
         self.note(|| "STORM".into());
         self.storming = true;
+        self.plan_to_finish_the_upgrade();
         for _ in 0..self.plan.players {
             let plain = self.rng.u8(..4) == 0;
             let player = self.add_player(plain);

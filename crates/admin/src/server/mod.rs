@@ -54,6 +54,7 @@ pub(crate) fn extra_time(command: &Command) -> Duration {
         Command::ListActors(_)
         | Command::ShowActor(_)
         | Command::PeekAtActor(_)
+        | Command::FinishUpgrade
         | Command::Treat(..) => ACTOR_TIME,
         _ => Duration::ZERO,
     }

@@ -97,6 +97,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/nodes/{name}/set-clock", post(set_clock))
         .route("/v1/nodes/{name}/park", post(park))
         .route("/v1/nodes/{name}/unpark", post(unpark))
+        .route("/v1/upgrade/finish", post(finish_upgrade))
         .route("/v1/backup/close", post(close_backup))
         .route("/v1/quarantine", get(quarantined))
         .route("/v1/quarantine/lift", post(lift))
@@ -338,6 +339,14 @@ async fn set_clock(
     _: Body<Option<PlainRequest>>,
 ) -> Answer<Json<()>> {
     order(here, name, under(given, Command::SetClock)).await
+}
+
+async fn finish_upgrade(
+    State(node): Here,
+    Given(given): Given,
+    _: Body<Option<PlainRequest>>,
+) -> Answer<Json<()>> {
+    node.ask(under(given, Command::FinishUpgrade)).await.map(|_| Json(()))
 }
 
 async fn unpark(here: Here, name: Path<String>, _: Body<Option<PlainRequest>>) -> Answer<Json<()>> {

@@ -120,7 +120,7 @@ impl Backup {
         let first = cuts.values().min_by_key(|cut| cut.time).expect("some node has the shards");
         let shards = cuts.values().flat_map(|cut| &cut.shards);
         Ok(Manifest {
-            format: first.format,
+            format: cuts.values().map(|cut| cut.format).max().unwrap_or_default(),
             time: first.time,
             cluster_time: cuts.values().map(|cut| cut.cluster_time).max().unwrap_or_default(),
             clock_steps: cuts.values().map(|cut| cut.clock_steps).max().unwrap_or_default(),

@@ -23,3 +23,4 @@ pub(crate) mod salvage;
 pub(crate) mod status;
 pub(crate) mod tail;
 pub(crate) mod top;
+pub(crate) mod upgrade;

@@ -4,6 +4,7 @@ use std::{
     cell::RefCell,
     collections::BTreeSet,
     io,
+    net::SocketAddrV4,
     num::NonZeroUsize,
     process::Stdio,
     time::{Duration, Instant},
@@ -14,6 +15,7 @@ use decant_admin::Fleet;
 use decant_core::api::actors::{SEE_PARKED, SEE_TOP};
 use decant_core::api::operator::Health;
 use decant_core::api::{config::Identity, operator::Standing};
+use decant_core::{api::front::FrontStatus, ids::NodeId};
 use futures_util::future::join_all;
 use serde_json::json;
 use tokio::{process::Command, time::sleep};
@@ -33,14 +35,17 @@ const PASSING_TROUBLE: Duration = Duration::from_secs(10);
 #[derive(Args)]
 pub(crate) struct Roll {
     /// Their names, in the order in which they go
-    #[arg(required_unless_present = "all")]
+    #[arg(required_unless_present_any = ["all", "forwarders"], requires = "exec")]
     nodes: Vec<String>,
     /// Every active node
-    #[arg(long, conflicts_with = "nodes")]
+    #[arg(long, conflicts_with = "nodes", requires = "exec")]
     all: bool,
     /// The shell command for a drained node, which finds it in $NODE_NAME and $NODE_HOST
     #[arg(long, value_name = "COMMAND")]
-    exec: String,
+    exec: Option<String>,
+    /// Then replace each forwarder by this shell command, which stops it with SIGTERM and starts another
+    #[arg(long, value_name = "COMMAND")]
+    forwarders: Option<String>,
     /// How many go at a time
     #[arg(long, default_value = "1", value_name = "COUNT")]
     batch: NonZeroUsize,
@@ -53,6 +58,12 @@ pub(crate) struct Roll {
     /// How long each step may take: the drain, the command, the return, and settling
     #[arg(long, default_value = "10m")]
     timeout: humantime::Duration,
+}
+
+struct Forwarder {
+    name: String,
+    id: NodeId,
+    address: SocketAddrV4,
 }
 
 impl Roll {
@@ -73,6 +84,7 @@ impl Roll {
                 return Err(Kind::Usage.because(format!("{name} is named twice")));
             }
         }
+        let forwarders = self.list_forwarders(cluster)?;
         let (mut done, mut begun) = (0, 0);
         let rolled = interruptible(async {
             let mut fleet = self.healthy(cluster).await?;
@@ -81,13 +93,54 @@ impl Roll {
                 fleet = self.roll(cluster, &fleet, batch).await?;
                 done = begun;
             }
+            for forwarder in &forwarders {
+                self.roll_forwarder(cluster, forwarder, forwarders.len()).await?;
+            }
             Ok(())
         });
         rolled.await.map_err(|failure| failure.and(self.account(done, begun)))?;
+        self.nodes.extend(forwarders.into_iter().map(|it| it.name));
         output.result(&json!({ "rolled": self.nodes }), || {
             format!("Rolled {}.", self.nodes.join(" "))
         });
         Ok(())
+    }
+
+    /// The holder comes last, so that the address moves only once.
+    fn list_forwarders(&self, cluster: &Cluster) -> Result<Vec<Forwarder>, Failure> {
+        if self.forwarders.is_none() {
+            return Ok(Vec::new());
+        }
+        let front =
+            cluster.status.front.as_ref().filter(|it| it.runs.len() > 1).ok_or_else(|| {
+                Kind::Usage
+                    .because("a roll of forwarders needs two, so that one can take the address")
+            })?;
+        let all = front.forwarders.iter().cloned().zip(&front.runs);
+        let mut all =
+            Vec::from_iter(all.map(|(name, &(id, address))| Forwarder { name, id, address }));
+        all.sort_by_key(|it| front.holder.as_ref() == Some(&it.name));
+        Ok(all)
+    }
+
+    async fn roll_forwarder(
+        &self,
+        cluster: &Cluster,
+        old: &Forwarder,
+        count: usize,
+    ) -> Result<(), Failure> {
+        self.healthy(cluster).await?;
+        note!("{}: replacing", old.name);
+        self.execute(&self.forwarders, &old.name, &old.address.to_string()).await?;
+        let what =
+            format!("a forwarder in place of {}; if that has exited, its log says why", old.name);
+        let is_replaced = |it: &FrontStatus| {
+            let is_at_rest = it.holder.is_some() && it.moving_from.is_none();
+            is_at_rest && it.runs.len() >= count && it.runs.iter().all(|(id, _)| *id != old.id)
+        };
+        self.wait(cluster, &what, |now| Ok(now.cluster.front.iter().any(is_replaced)))
+            .await
+            .map(drop)
     }
 
     fn account(&self, done: usize, begun: usize) -> String {
@@ -125,7 +178,10 @@ impl Roll {
         drain::confirm(&cluster.entry, &batch).await?;
 
         // A command that fails doesn't cut its neighbours short, since they may be half-way.
-        let commands = join_all(batch.iter().map(|node| self.execute(node))).await;
+        let commands = join_all(
+            batch.iter().map(|node| self.execute(&self.exec, &node.name, &node.admin_address)),
+        )
+        .await;
         commands.into_iter().collect::<Result<(), _>>()?;
         let what = format!("{} to return", names.join(" "));
         let cordoned = if self.no_restart {
@@ -174,12 +230,17 @@ impl Roll {
         .await
     }
 
-    async fn execute(&self, node: &Identity) -> Result<(), Failure> {
-        let host = node.admin_address.rsplit_once(':').map_or("", |(host, _)| host);
+    async fn execute(
+        &self,
+        command: &Option<String>,
+        name: &str,
+        address: &str,
+    ) -> Result<(), Failure> {
+        let host = address.rsplit_once(':').map_or("", |(host, _)| host);
         let mut shell = Command::new("sh");
-        shell.args(["-c", &self.exec]).stdin(Stdio::null()).stdout(io::stderr());
-        shell.env("NODE_NAME", &node.name).env("NODE_HOST", host.trim_matches(['[', ']']));
-        let failed = |kind: Kind, how| kind.because(format!("the command for {} {how}", node.name));
+        shell.arg("-c").args(command).stdin(Stdio::null()).stdout(io::stderr());
+        shell.env("NODE_NAME", name).env("NODE_HOST", host.trim_matches(['[', ']']));
+        let failed = |kind: Kind, how| kind.because(format!("the command for {name} {how}"));
         match tokio::time::timeout(*self.timeout, shell.status()).await {
             Ok(Ok(status)) if status.success() => Ok(()),
             Ok(Ok(status)) => Err(failed(Kind::Failed, format!("ended with {status}"))),

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, HashSet};
 
 use decant_admin::{Fleet, Problem, Report};
 use decant_core::api::front::FrontStatus;
-use decant_core::api::operator::{DrainStatus, Health, MemberStatus, NodeStatus, Standing};
+use decant_core::api::operator::{
+    DrainStatus, Health, MemberStatus, NodeStatus, Standing, UpgradeStatus,
+};
+use decant_core::{ids::BuildId, version::Version};
 use indicatif::HumanBytes;
 use serde::Serialize;
 
@@ -31,8 +34,18 @@ struct Summary {
     replicas: usize,
     directory_reachable: bool,
     settled: bool,
+    upgrade: UpgradeStatus,
+    builds: Vec<Build>,
     problems: Vec<Problem>,
     warnings: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Build {
+    build: BuildId,
+    game_version: u32,
+    decant_version: Version,
+    nodes: usize,
 }
 
 #[derive(Serialize)]
@@ -68,6 +81,8 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         replicas: fleet.cluster.replicas,
         directory_reachable: fleet.cluster.directory_reachable,
         settled: fleet.cluster.settled,
+        upgrade: fleet.cluster.upgrade.clone(),
+        builds: builds(&fleet),
         problems: fleet.problems.clone(),
         warnings: fleet.warnings.clone(),
     };
@@ -92,12 +107,28 @@ async fn survey(cluster: &Cluster) -> Result<Fleet, Failure> {
     Ok(fleet)
 }
 
+fn builds(fleet: &Fleet) -> Vec<Build> {
+    let mut counts = BTreeMap::new();
+    for MemberStatus { identity: it, .. } in
+        fleet.cluster.members.iter().filter(|it| it.standing != Standing::Dead)
+    {
+        *counts.entry((it.versions.newest, it.game_version, it.build)).or_default() += 1;
+    }
+    let build = |((decant_version, game_version, build), nodes)| Build {
+        build,
+        game_version,
+        decant_version,
+        nodes,
+    };
+    counts.into_iter().map(build).collect()
+}
+
 fn statuses(fleet: &Fleet) -> impl Iterator<Item = &NodeStatus> {
     fleet.nodes.iter().filter_map(|report| report.status.as_ref())
 }
 
 fn describe_front(
-    FrontStatus { address, is_shared, forwarders, holder, moving_from }: &FrontStatus,
+    FrontStatus { address, is_shared, forwarders, holder, moving_from, .. }: &FrontStatus,
 ) -> String {
     if *is_shared {
         return format!("front\t{address} is shared by all nodes");
@@ -135,7 +166,14 @@ fn describe(summary: &Summary) -> String {
         format!("placement\t{placement}, {} moves under way", summary.moves),
         format!("logs\t{replicas}"),
         format!("directory\t{directory}"),
+        format!("version\t{}", super::upgrade::describe(&summary.upgrade)),
     ];
+    lines
+        .extend(summary.builds.iter().map(|Build { build, game_version, decant_version, nodes }| {
+        format!(
+            "build\t{build} on {nodes} of the nodes: game {game_version}, Decant {decant_version}"
+        )
+    }));
     lines.extend(summary.front.as_ref().map(describe_front));
     let parked = summary.parked_inputs;
     lines.extend((parked > 0).then(|| format!("parked inputs\t{}", count(parked))));

@@ -156,7 +156,7 @@ pub fn checksum<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> u64 {
 /// Describes a backup. It is written last, so a backup that has one is complete.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// The [`LOG_FORMAT`](super::disk::LOG_FORMAT) of its objects.
+    /// The cluster's [`Version`](crate::version::Version), which no object in it is beyond.
     pub format: u32,
     /// When the first node took its cut. The backup has every turn that was acknowledged before.
     pub time: WallTime,

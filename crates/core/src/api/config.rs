@@ -13,6 +13,7 @@ use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
 use super::tuning::limits::MAX_RUNTIME_BYTES;
 use crate::api::tuning::log::{PIECE_BYTES, UNCOMMITTED_BYTES};
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
+use crate::version::Versions;
 
 /// What the other nodes know about this one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,9 @@ pub struct Identity {
     /// A move's target of another build loads every state, to see that it can.
     #[serde(default)]
     pub build: BuildId,
+    /// The versions of a cluster that its build of Decant can be in.
+    #[serde(default)]
+    pub versions: Versions,
     /// The game's kinds of actor, each with the version of its state.
     #[serde(default)]
     pub kinds: BTreeMap<String, u32>,
@@ -152,6 +156,7 @@ impl Identity {
             max_actors: 0,
             game_version: 1,
             build: BuildId(1),
+            versions: Versions::OWN,
             kinds: BTreeMap::new(),
             created_only_by: BTreeMap::new(),
             cores: 2,

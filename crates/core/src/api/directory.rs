@@ -32,6 +32,8 @@ pub const REFUSED: &str = "refused/";
 /// They are numbered from 0, and never change.
 pub const SCHEMA: &str = "schema/";
 
+/// Holds the cluster's active [`Version`](crate::version::Version), from the first node's join on. It only rises.
+pub const VERSION: &str = "version";
 /// Holds the cluster's [`AddressKey`](crate::ids::AddressKey), once the first shard was made.
 pub const FOUNDED: &str = "founded";
 /// Holds the [`Manifest`](super::backup::Manifest) of the backup that the cluster is founded from,

@@ -6,12 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Index, NodeId, SegmentId};
+use crate::version::Version;
 
-/// The version of all that is stored: the records in a batch, and the files around them.
-pub const LOG_FORMAT: u32 = 14;
-/// The versions that this release reads. Formats 10 and 12 to 14 only add variants to format 9, and format 11 only adds forms to
-/// patches, so all have its marks.
-pub const READ_FORMATS: RangeInclusive<u32> = 8..=LOG_FORMAT;
+/// The stored formats that this release reads. Formats 10 and 12 to 14 only add variants to format 9, and format 11 only adds forms to
+/// patches, so all have its marks. From 18 on, a format is a [`Version`].
+pub const READ_FORMATS: RangeInclusive<u32> = 8..=Version::NEWEST.0;
 
 /// What the disk held when the node started.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::door::{DoorId, Ownership};
-use crate::ids::Generation;
+use crate::ids::{Generation, NodeId};
 
 /// What every machine behind a front must agree on. A change of it breaks every connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,6 +164,9 @@ pub struct FrontStatus {
     pub holder: Option<String>,
     /// The one that it is leaving.
     pub moving_from: Option<String>,
+    /// The id and the address of each forwarder's run, in the order of their names above.
+    #[serde(default)]
+    pub runs: Vec<(NodeId, SocketAddrV4)>,
 }
 
 /// How a forwarder is doing.

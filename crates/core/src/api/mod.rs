@@ -33,4 +33,4 @@ pub mod views;
 pub mod warning;
 pub mod work;
 
-pub use crate::encoding::encode_into;
+pub use crate::encoding::{decode_from_peer, encode_for_peers, encode_into};

@@ -17,6 +17,7 @@ use super::orders::Order;
 use super::warning::Warning;
 use crate::ids::{AddressKey, Generation, MoveId, NodeId, Range};
 use crate::time::WallTime;
+use crate::version::Version;
 
 /// Matches a reply with its command.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,6 +69,9 @@ pub enum Command {
     Uncordon,
     /// Sets the cluster's clock forward to this node's wall time.
     SetClock,
+    /// Raises the cluster's version to that of its nodes and forwarders, which bars older builds for good.
+    /// Replies once the directory has it.
+    FinishUpgrade,
     /// Moves one actor of this node to the node named `to`, and replies with its new [`Location`].
     /// `hold_ms` keeps it fenced for that much longer.
     Move { actor: Address, to: String, hold_ms: u64 },
@@ -191,6 +195,8 @@ pub enum Refusal {
         "another order has just set the cluster's clock, or is setting it; look at `decant status`"
     )]
     ClockIsBeingSet,
+    #[error("an older build of Decant still runs on {}; roll those first", .0.join(", "))]
+    OlderBuildsRun(Vec<String>),
 }
 
 /// Where an actor runs, or would if it were sent a message.
@@ -289,6 +295,20 @@ pub struct ClusterStatus {
     /// The front, if the doors are behind one.
     #[serde(default)]
     pub front: Option<super::front::FrontStatus>,
+    /// Its version, and how far an upgrade of Decant has come.
+    pub upgrade: UpgradeStatus,
+}
+
+/// See [`ClusterStatus::upgrade`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UpgradeStatus {
+    /// The active version.
+    pub version: Version,
+    /// The one that some build could raise it to.
+    pub next: Option<Version>,
+    /// The nodes and forwarders whose builds keep it from that.
+    pub behind: Vec<String>,
 }
 
 /// One door in [`ClusterStatus`].

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::front::Layout;
 use crate::ids::{Generation, NodeId};
+use crate::version::Versions;
 
 /// One run of a forwarder.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +18,8 @@ pub(crate) struct Listing {
     pub(crate) address: SocketAddrV4,
     /// Whether it waits for another forwarder to take the front.
     pub(crate) is_leaving: bool,
+    #[serde(default)]
+    pub(crate) versions: Versions,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -191,7 +191,7 @@ mod tests {
             let segments =
                 vec![SegmentRecord { number: 0, replicas: Vec::new() }; random.usize(..2)];
             let health = [Health::Well, Health::Sick, Health::Emptying][random.usize(..3)];
-            let record = MemberRecord { segments, ..MemberRecord::first(identity, 0) };
+            let record = MemberRecord { segments, ..MemberRecord::first(identity) };
             members.set(record.into(), standings[random.usize(..4)], health);
             members.remove(NodeId(random.u64(..16)));
 

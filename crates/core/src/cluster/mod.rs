@@ -12,5 +12,6 @@ pub(crate) mod paths;
 pub(crate) mod records;
 pub(crate) mod routes;
 pub(crate) mod shares;
+pub(crate) mod upgrade;
 pub(crate) mod view;
 pub(crate) mod writes;

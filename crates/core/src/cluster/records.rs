@@ -23,6 +23,8 @@ pub(crate) const STANDING: &str = "standing/";
 /// Each node that begins to empty itself swaps this key, so that no two do so by the same count of
 /// the others. It holds the last one's id and the serial of its standing.
 pub(crate) const EMPTYING: &str = "emptying";
+/// Holds the id of the node that joined last. A write that raises the version expects it, and so knows all builds.
+pub(crate) const LAST_JOIN: &str = "last-join";
 /// `door/IP:PORT` holds a [`DoorRecord`](super::door_record::DoorRecord).
 pub(crate) const DOOR: &str = "door/";
 
@@ -86,9 +88,6 @@ pub(crate) struct MemberRecord {
     /// Whether it copies an index only once that checkpoint is committed, which nodes of format 8 didn't.
     #[serde(default)]
     pub(crate) copies_after_commit: bool,
-    /// The newest version of the peer protocol that it speaks.
-    #[serde(default)]
-    pub(crate) peer_protocol: u16,
 }
 
 /// The first batch that a recovery reads. A later start compares as greater, since it leaves less
@@ -116,7 +115,7 @@ pub(crate) fn member_key(node: NodeId) -> String {
 
 impl MemberRecord {
     /// A node's record before it has a log.
-    pub(crate) fn first(identity: Identity, peer_protocol: u16) -> Self {
+    pub(crate) fn first(identity: Identity) -> Self {
         let log_start = LogStart::empty(Index(1));
         Self {
             identity,
@@ -124,7 +123,6 @@ impl MemberRecord {
             segments: Vec::new(),
             next_segment: 0,
             copies_after_commit: true,
-            peer_protocol,
         }
     }
 

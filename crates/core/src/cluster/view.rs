@@ -17,11 +17,14 @@ use super::members::{Members, Totals};
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
 
-use crate::api::directory::{ABORT, BAN, Entry, FRONT, LIVE, Position, QUARANTINE, Refresh, Txn};
+use crate::api::directory::{
+    ABORT, BAN, Entry, FRONT, LIVE, Position, QUARANTINE, Refresh, Txn, VERSION,
+};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
 use crate::ids::{ActorId, AddressKey, Generation, NodeId, Range};
+use crate::version::Version;
 
 /// What the shard records say about one node, summed up.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -73,11 +76,13 @@ pub(crate) struct View {
     /// As the front's record has them.
     unreached: BTreeSet<NodeId>,
     address_key: AddressKey,
+    /// It is absent until a node has joined.
+    pub(crate) active_version: Option<Version>,
     /// Every node that was ever seen dead. Messages from these nodes are ignored.
     dead: BTreeSet<NodeId>,
     /// Those of them whose records showed that they had begun no drain.
     crashed: BTreeSet<NodeId>,
-    /// The keys of members, standings, shards and doors whose values this build can't read.
+    /// The keys of the version, members, standings, shards and doors whose values this build can't read.
     unreadable: BTreeSet<String>,
 }
 
@@ -126,6 +131,10 @@ impl View {
                 && let Some((node, true)) = parse::<(NodeId, bool)>(value.as_deref())
             {
                 self.crashed.insert(node);
+            }
+            if key == VERSION {
+                self.active_version =
+                    self.read(&key, value.as_deref()).unwrap_or(self.active_version);
             }
             if key == FRONT {
                 let record = parse::<FrontRecord>(value.as_deref());
@@ -278,6 +287,11 @@ impl View {
 
     pub(crate) fn is_founded(&self) -> bool {
         self.values.contains_key(records::FOUNDED)
+    }
+
+    /// What this node may write. The cluster may be further.
+    pub(crate) fn version(&self) -> Version {
+        self.active_version.unwrap_or(Version::OLDEST)
     }
 
     pub(crate) fn address_key(&self) -> AddressKey {

@@ -49,6 +49,7 @@ pub(crate) fn status(cx: &Context) -> Option<FrontStatus> {
         forwarders: record.forwarders.iter().map(|it| it.name.clone()).collect(),
         holder: record.name(record.holder),
         moving_from: record.name(record.source),
+        runs: record.forwarders.iter().map(|it| (it.id, it.address)).collect(),
     })
 }
 

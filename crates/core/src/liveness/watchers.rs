@@ -67,7 +67,7 @@ mod tests {
             let zone = number.checked_rem(zones).map(|it| format!("z{it}"));
             let identity = Identity { zone, name: name.clone(), ..Identity::for_test(id) };
             let segments = vec![SegmentRecord { number: 0, replicas: Vec::new() }];
-            let record = MemberRecord { segments, ..MemberRecord::first(identity, 0) };
+            let record = MemberRecord { segments, ..MemberRecord::first(identity) };
             view.apply([records::live(&name, id), record.entry()]);
         }
         view

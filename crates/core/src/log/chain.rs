@@ -26,7 +26,6 @@ use crate::context::Context;
 use crate::detours;
 use crate::ids::{Index, NodeId, SegmentId};
 use crate::load::{Cargo, Urgency};
-use crate::peer::PEER_VERSIONS;
 use crate::peer::Traffic;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::{Choice, Page, ProxyMessage};
@@ -68,7 +67,7 @@ pub(crate) struct Chain {
 impl Chain {
     pub(crate) fn new(cx: &Context) -> Self {
         Self {
-            record: MemberRecord::first(cx.me.clone(), PEER_VERSIONS.1),
+            record: MemberRecord::first(cx.me.clone()),
             pending: None,
             mark: (cx.now.instant, Index(0)),
             laggards: Laggards::default(),

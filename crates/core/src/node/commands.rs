@@ -122,6 +122,10 @@ impl Node {
                 self.proof.accept_store(cx);
                 self.host.store_all_anew();
             }
+            Command::FinishUpgrade => {
+                self.finish_upgrade(ticket);
+                return Ok(None);
+            }
             Command::KeepCordon => {
                 self.keep_cordon(ticket);
                 return Ok(None);

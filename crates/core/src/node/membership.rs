@@ -8,13 +8,13 @@ use crate::api::errors::DataError;
 use crate::api::warning::Warning;
 use crate::backup::Restore;
 use crate::cluster::records::{self, MemberRecord, ShardRecord};
+use crate::cluster::upgrade;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::RestartReason;
 use crate::host::{Host, Queue};
 use crate::ids::{AddressKey, Generation, Index, Range};
 use crate::log::{Chain, Log, Record};
-use crate::peer::PEER_VERSIONS;
 use crate::placement::Drain;
 use crate::time::Instant;
 
@@ -107,7 +107,13 @@ impl Membership {
     ) {
         let waiting = Self::Waiting(cx.now.instant);
         *self = match *self {
-            Self::Outside if cx.view.snapshots > 0 => Self::Joining(join(cx, drain)),
+            Self::Outside if cx.view.snapshots > 0 => {
+                match upgrade::terms_of_join(&cx.view, &cx.me.name, cx.me.versions) {
+                    Ok(terms) => Self::Joining(join(cx, drain, terms)),
+                    // Its next run is refused with the reason.
+                    Err(_) => return cx.restart(RestartReason::VersionChanged),
+                }
+            }
             Self::Joining(write) => match (cx.writes.was_repeated(write), cx.writes.verdict(write))
             {
                 (_, None) => return,
@@ -188,16 +194,20 @@ impl Membership {
     }
 }
 
-fn join(cx: &mut Context, drain: &mut Drain) -> Write {
-    let (member, live) = (MemberRecord::first(cx.me.clone(), PEER_VERSIONS.1).entry(), cx.guard());
+fn join(cx: &mut Context, drain: &mut Drain, mut txn: Txn) -> Write {
+    let (member, live) = (MemberRecord::first(cx.me.clone()).entry(), cx.guard());
     let last_run = match cx.view.live_id(&cx.me.name) {
         Some(id) => records::live(&cx.me.name, id),
         None => (live.0.clone(), None),
     };
-    let expect =
-        vec![last_run, (member.0.clone(), None), records::tombstone(&cx.view, &cx.me.name)];
-    let write = [live, member].into_iter().chain(drain.first_standing(cx)).collect();
-    cx.submit_unguarded(Txn { expect, write })
+    txn.expect.extend([
+        last_run,
+        (member.0.clone(), None),
+        records::tombstone(&cx.view, &cx.me.name),
+    ]);
+    let last_join = records::entry(records::LAST_JOIN.into(), &cx.me.id);
+    txn.write.extend([live, member, last_join].into_iter().chain(drain.first_standing(cx)));
+    cx.submit_unguarded(txn)
 }
 
 /// The node with the lowest id founds the cluster at once. It may have lost the directory, so the others

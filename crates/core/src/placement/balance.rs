@@ -323,7 +323,6 @@ mod tests {
         let segments = vec![SegmentRecord { number: 0, replicas: Vec::new() }];
         let member = MemberRecord {
             copies_after_commit: true,
-            peer_protocol: 0,
             identity,
             log_start: records::LogStart::empty(Index(1)),
             segments,

@@ -142,6 +142,7 @@ impl Admission {
         upgrade::require_no_other_release(directory, &self.admins).await?;
         admission::check(me, directory.entries("")).map_err(|unfit| match unfit {
             Unfit::Setting(key, why) => ConfigError::key(key, why),
+            Unfit::Build(why) => ConfigError::Release(why),
         })?;
         zones::require_zone(directory, me)?;
         if !self.allows_rollback {

@@ -11,8 +11,8 @@ use decant_core::{
         config::Identity,
         directory::{MEMBER, Outcome, Txn},
     },
-    driver::PEER_VERSIONS,
     ids::{Index, NodeId},
+    version::Versions,
 };
 use decant_directory::Directory;
 use decant_log_files::EarlierBatches;
@@ -39,8 +39,6 @@ type Findings = BTreeMap<NodeId, Option<(Index, usize)>>;
 struct Member {
     identity: Identity,
     segments: Vec<Segment>,
-    #[serde(default)]
-    peer_protocol: u16,
     /// Only the nodes of 0.1.0 lack it.
     #[serde(default)]
     copies_after_commit: bool,
@@ -67,15 +65,15 @@ impl Member {
     }
 }
 
-/// Nodes that have all stopped may still be listed as live, so each is asked.
+/// Refuses to run beside a build from before clusters had versions. Nodes that have all stopped may still be listed as live, so each is asked.
 pub(super) async fn require_no_other_release(
     directory: &Directory,
     admins: &Client,
 ) -> Result<(), ConfigError> {
     let live = Vec::from_iter(live_members(directory).map(|it| it.id));
-    let spoken = PEER_VERSIONS.0..=PEER_VERSIONS.1;
     let mut others = Member::all(directory);
-    others.retain(|it| !spoken.contains(&it.peer_protocol) && live.contains(&it.identity.id));
+    others
+        .retain(|it| it.identity.versions == Versions::default() && live.contains(&it.identity.id));
     let asks = others.into_iter().map(|Member { identity, .. }| {
         let admin = admins.at(&identity.admin_address).with_timeout(ANSWER_TIME);
         async move { (admin.run_id().await.ok() == Some(identity.id)).then_some(identity.name) }

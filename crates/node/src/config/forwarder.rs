@@ -11,6 +11,9 @@ use super::{Certificates, ConfigError, Directory, Endpoint, Log, check, front::F
 #[serde(deny_unknown_fields)]
 pub struct ForwarderConfig {
     pub(crate) name: String,
+    /// Off by default, for the reasons at a node's key of this name.
+    #[serde(default)]
+    pub(crate) hold_version: bool,
     #[serde(default = "super::default_cluster")]
     pub(crate) cluster: String,
     /// How long after SIGTERM it waits for another forwarder to take the address.

@@ -21,6 +21,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use decant_core::version::{Version, Versions};
 use decant_directory::{EtcdOptions, EtcdTls};
 pub use forwarder::ForwarderConfig;
 pub(crate) use oidc::{Oidc, is_safe_for_keys};
@@ -48,7 +49,7 @@ pub enum ConfigError {
     /// This key is unknown, is missing or has a bad value.
     #[error("bad configuration: {0}: {1}")]
     Key(String, String),
-    /// This release of the game can't read the states that the cluster has.
+    /// This build can't be in the cluster, for its release of the game or of Decant.
     #[error("{0}")]
     Release(String),
 }
@@ -86,6 +87,11 @@ pub struct Config {
     /// `journal/going-back.md`.
     #[serde(default)]
     pub(crate) allow_rollback: bool,
+    /// Has the node count as a build of the version before, so that a new cluster is founded at that version and
+    /// no upgrade can be finished. It is off by default because all that needs the newer version stays off. Turn it on
+    /// to rehearse an upgrade with one build. The gain wasn't measured. See `journal/rolling-upgrades.md`.
+    #[serde(default)]
+    pub(crate) hold_version: bool,
     /// Keeps an operator's drain through a kill or a reboot, so that "safe to switch off" stays
     /// true. When five drained nodes came back active and were then removed, 190 of 800 actors lost
     /// a write. Turn it off only where each start is a wish to have the node back, as in a test
@@ -133,6 +139,11 @@ pub struct Config {
     /// Sends spans of some turns, and of all moves, to a collector. It is off by default because it needs
     /// one. Turn it on to follow a message through actors and effects. See `journal/seeing-inside.md`.
     pub(crate) traces: Option<Traces>,
+}
+
+/// The versions of a cluster that a node or a forwarder offers to be in.
+pub(crate) fn versions(hold_version: bool) -> Versions {
+    if hold_version { Versions::only(Version::OLDEST) } else { Versions::OWN }
 }
 
 fn default_cluster() -> String {

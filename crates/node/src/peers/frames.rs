@@ -1,8 +1,10 @@
-//! Frames on a link: a length of four bytes, little-endian, and then one postcard value. The length's highest
+//! Frames on a link: a length of four bytes, little-endian, and then a version and one postcard value. The length's highest
 //! bit says that the value is [abbreviated](Dictionary).
 
 use std::{io, sync::Arc};
 
+use decant_core::api::{decode_from_peer, encode_for_peers};
+use decant_core::version::Version;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Dictionary;
@@ -30,6 +32,8 @@ pub(super) enum Frame<M> {
 pub(super) struct Frames {
     buffer: Vec<u8>,
     consumed: usize,
+    /// The highest that a frame has needed.
+    version: Version,
     /// Present once the other end is known to have the same.
     pub(super) dictionary: Option<Arc<Dictionary>>,
 }
@@ -61,7 +65,7 @@ impl Frames {
     pub(super) fn push(&mut self, value: &impl Serialize) -> io::Result<usize> {
         let start = self.buffer.len();
         self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
-        decant_core::api::encode_into(&mut self.buffer, value);
+        self.version = encode_for_peers(&mut self.buffer, self.version, value);
         let length = self.buffer.len() - start - HEADER_BYTES;
         check_length(length, MAX_FRAME_BYTES).inspect_err(|_| self.buffer.truncate(start))?;
         let header = self.abbreviate_last(length).map_or(length, |short| short | ABBREVIATED);
@@ -105,7 +109,7 @@ impl Frames {
         });
         let expanded = expanded.transpose()?;
         let body = expanded.as_deref().unwrap_or(body);
-        let value = postcard::from_bytes(body)
+        let value = decode_from_peer(body)
             .map_err(|why| invalid(format!("a frame can't be decoded: {why}")))?;
         let bytes = HEADER_BYTES + body.len();
         self.consume(HEADER_BYTES + length);

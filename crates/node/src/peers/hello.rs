@@ -2,16 +2,15 @@
 
 use std::io;
 
-use decant_core::{driver::PEER_VERSIONS, ids::NodeId};
+use decant_core::ids::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::frames::invalid;
 use crate::tuning::peers::HELLO_PADDING_BYTES;
 
-/// Later versions may only add fields at the end.
+/// Like every frame it names its version, so two nodes link only if each can read the other.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Hello {
-    versions: (u16, u16),
     cluster: String,
     pub(super) from: NodeId,
     to: NodeId,
@@ -39,18 +38,10 @@ impl Greeter {
         self.serial += 1;
         let cluster = self.cluster.clone();
         let padding = " ".repeat(HELLO_PADDING_BYTES);
-        Hello { versions: PEER_VERSIONS, cluster, from: self.me, to, serial: self.serial, padding }
+        Hello { cluster, from: self.me, to, serial: self.serial, padding }
     }
 
     pub(super) fn check(&self, hello: &Hello) -> io::Result<()> {
-        let (oldest, newest) = hello.versions;
-        if newest < PEER_VERSIONS.0 || oldest > PEER_VERSIONS.1 {
-            return Err(invalid(format!(
-                "it speaks versions {oldest} to {newest} of the peer protocol, and this node {} to \
-                 {}; stop all nodes to change between these releases of Decant",
-                PEER_VERSIONS.0, PEER_VERSIONS.1
-            )));
-        }
         if hello.cluster != self.cluster {
             return Err(invalid(format!("it belongs to the cluster {:?}", hello.cluster)));
         }
@@ -61,20 +52,12 @@ impl Greeter {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_peer_is_taken_only_if_it_shares_a_version() {
-        let (oldest, newest) = PEER_VERSIONS;
-        let check = |versions| {
-            let hello = Greeter::new("test".into(), NodeId(1)).greet(NodeId(2));
-            Greeter::new("test".into(), NodeId(2)).check(&Hello { versions, ..hello })
-        };
-        assert!(check((newest, newest + 1)).is_ok() && check((0, oldest)).is_ok());
-        for versions in [(0, oldest - 1), (newest + 1, newest + 1)] {
-            assert!(check(versions).unwrap_err().to_string().contains("stop all nodes"));
-        }
-    }
+#[test]
+fn formats_of_links_change_only_with_their_version() {
+    use decant_core::version::Version;
+    let gates = decant_layouts::check("links", Version::OF_PEERS, |it| {
+        Version(it.version)
+            .lay_out(|| <(Hello, super::Frame<()>)>::deserialize(it.walker()).unwrap());
+    });
+    decant_layouts::require_young(&gates, Version::OLDEST.0);
 }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use decant_core::driver::PEER_VERSIONS;
+use decant_core::version::Version;
 use decant_credentials::{Claims, Credentials, PEER_NAME};
 use decant_harness::{
     cluster::Cluster,
@@ -90,10 +90,10 @@ fn nobody_resumes_the_session_of_another_even_knowing_its_name_and_binding() {
 /// Says a well-formed hello on the peers' port, and returns whether the node answered it.
 fn poses_as_a_peer(cluster: &Cluster, tls: Option<ClientConfig>) -> bool {
     let node = cluster.overview().unwrap().members.remove(0).identity;
-    let hello = (PEER_VERSIONS, "decant", fastrand::u64(..).to_le_bytes(), node.id, 1u64);
+    let hello = (Version::OLDEST, "decant", fastrand::u64(..).to_le_bytes(), node.id, 1u64);
     let hello = postcard::to_stdvec(&hello).unwrap();
     let frame = [&(hello.len() as u32).to_le_bytes()[..], &hello].concat();
-    let (mut socket, mut answer) = (dial(&node.peer_address), [0; 13]);
+    let (mut socket, mut answer) = (dial(&node.peer_address), [0; 12]);
     let exchange = match tls {
         None => socket.write_all(&frame).and_then(|()| socket.read_exact(&mut answer)),
         Some(tls) => {

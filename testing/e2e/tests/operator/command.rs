@@ -1,6 +1,7 @@
 //! Runs the `decant` binary.
 
 use std::{
+    path::Path,
     process::{Child, Command, Stdio},
     time::Duration,
 };
@@ -13,7 +14,12 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A command line, cut at its spaces, with the way to the cluster's first node in its environment.
 pub(crate) fn decant(cluster: &Cluster, line: &str) -> Command {
-    let mut command = tethered(env!("CARGO_BIN_EXE_decant-under-test"));
+    decant_of(env!("CARGO_BIN_EXE_decant-under-test").as_ref(), cluster, line)
+}
+
+/// The same with the command of another build.
+pub(crate) fn decant_of(program: &Path, cluster: &Cluster, line: &str) -> Command {
+    let mut command = tethered(program);
     command.args(line.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped());
     command.env("DECANT_ADMIN", cluster.admin_address("n1").to_string());
     command.env("DECANT_CREDENTIALS", cluster.credentials_dir());

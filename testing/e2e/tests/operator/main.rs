@@ -17,6 +17,7 @@ mod market;
 mod old_data;
 mod old_directories;
 mod orders;
+mod own_upgrades;
 mod parked;
 mod recovery;
 mod roll;

@@ -288,7 +288,7 @@ fn a_node_is_refused_beside_one_of_another_peer_protocol() -> Result<()> {
     let etcdctl = format!("etcdctl --endpoints={}", cluster.directory().endpoints().join(","));
     let key = format!("decant/member/{}", cluster.status("n4")?.id);
     let script = format!(
-        "{etcdctl} get --print-value-only {key} | sed s/peer_protocol/unknown/ | {etcdctl} put {key}"
+        "{etcdctl} get --print-value-only {key} | sed s/versions/unknown/ | {etcdctl} put {key}"
     );
     Command::new("sh").args(["-c", &script]).exits_with(0)?;
     cluster.add(1)?;

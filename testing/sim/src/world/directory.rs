@@ -176,6 +176,7 @@ impl World {
             if txn.write.iter().any(|(key, _)| key.starts_with("live/")) {
                 self.note_deposed_nodes();
             }
+            self.check_builds()?;
             if !txn.write.is_empty() {
                 self.directory.changes.push(txn.write);
                 (0..self.machines.len()).for_each(|host| self.stir_watch(host));

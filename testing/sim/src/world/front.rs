@@ -90,7 +90,8 @@ impl World {
 
     pub(crate) fn add_forwarder(&mut self, layout: Layout) -> usize {
         let (number, id) = (self.front.machines.len(), NodeId(self.rng.u64(..)));
-        let address = SocketAddrV4::new(address_of(number), 7400);
+        let (address, versions) =
+            (SocketAddrV4::new(address_of(number), 7400), self.draw_versions(id));
         self.front.machines.push(Machine {
             id,
             process: Some(Forwarder::new(
@@ -98,6 +99,7 @@ impl World {
                 format!("f{number}"),
                 address,
                 layout,
+                versions,
                 self.rng.u32(..),
             )),
             ending: None,

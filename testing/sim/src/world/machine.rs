@@ -150,6 +150,7 @@ impl World {
         }
         // The last digits name the machine, for those who read traces.
         let id = NodeId(self.rng.u64(..) << 8 | host as u64 & 0xff);
+        let versions = self.draw_versions(id);
         let (disk, version) = (&self.machines[host].disk, 1 + u32::from(upgraded));
         let rooms = if self.plan.changes_rooms { version } else { 1 };
         let mut config = self.plan.config.clone();
@@ -182,6 +183,7 @@ impl World {
                 .into_iter()
                 .skip(usize::from(self.plan.adds_rooms && !upgraded))
                 .collect(),
+            versions,
             created_only_by: Default::default(),
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,
@@ -474,7 +476,8 @@ impl World {
                 // A node with no log yet lost a race for its name, which no player can notice.
                 let logs = self.machines[host].disk.inventory().segments;
                 let worked = logs.iter().any(|(segment, _)| segment.writer == id);
-                let lost_race = !worked && reason == RestartReason::NameTaken;
+                let lost_race = !worked
+                    && matches!(reason, RestartReason::NameTaken | RestartReason::VersionChanged);
                 ensure!(
                     lost_race || !self.plan.spares_nodes(),
                     Undisturbed,

@@ -86,6 +86,7 @@ pub(crate) enum Happening {
     PollDrain(Host),
     PollStop(NodeId),
     PollBackup,
+    FinishUpgrade,
     /// Looks whether this channel has written its long tail.
     PollTail {
         log: usize,
@@ -255,6 +256,7 @@ impl World {
             Happening::PollDrain(host) => self.poll_drain(host)?,
             Happening::PollBackup => self.poll_backup(),
             Happening::PollTail { log, until } => self.poll_tail(log, until)?,
+            Happening::FinishUpgrade => self.finish_the_upgrade(),
             Happening::PollStop(node) => self.poll_stop(node),
         }
         Ok(())

@@ -3,8 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use decant_core::api::{decode_from_peer, encode_for_peers};
 use decant_core::driver::{Event, PeerMessage};
 use decant_core::ids::NodeId;
+use decant_core::version::Version;
 
 use super::link_credit::LinkCredit;
 use super::{Happening, Host, World};
@@ -154,8 +156,10 @@ impl World {
         self.totals.peer_messages += 1;
         self.totals.mail += u64::from(message.is_mail());
         if self.plan.encode {
-            let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
-            message = postcard::from_bytes(&bytes).expect("a message can be decoded");
+            let mut bytes = Vec::new();
+            let version = encode_for_peers(&mut bytes, Version::OLDEST, &message);
+            assert!(version == Version::OLDEST || self.is_upgraded(), "{message:?} is too new");
+            message = decode_from_peer(&bytes).expect("a message can be decoded");
         }
         if let Some(copies) = self.network.frozen_letters.as_mut().filter(|_| message.is_letter()) {
             copies.push((

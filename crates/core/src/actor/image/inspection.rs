@@ -12,15 +12,17 @@ use crate::api::errors::DataError;
 use crate::api::tuning::operator::{MAX_SHOWN_BYTES, MAX_SHOWN_INPUTS};
 use crate::api::warning::Warning;
 use crate::api::work::Worker;
-use crate::encoding::{Rope, Stored, take};
+use crate::encoding::{Rope, Stored, VERSION_BYTES, take, take_version};
 use crate::ids::ParkedId;
 use crate::mail::Content;
 use crate::object_layout::Snapshot;
 
-/// An encoded runtime state begins with its mark and its address, which take this much at most.
-pub(crate) const ADDRESS_BYTES: usize = RuntimeState::MARK.len() + 2 + Address::MAX_BYTES;
+/// An encoded runtime state begins with its version, its mark and its address, which take this much at most.
+pub(crate) const ADDRESS_BYTES: usize =
+    VERSION_BYTES + RuntimeState::MARK.len() + 2 + Address::MAX_BYTES;
 
-pub(crate) fn address_in(runtime: &[u8]) -> Result<Address, DataError> {
+pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, DataError> {
+    take_version(&mut runtime)?;
     Ok(take(&mut runtime.strip_prefix(RuntimeState::MARK).unwrap_or(runtime))?)
 }
 

@@ -14,7 +14,7 @@ use crate::actor::turns::turn::Input;
 use crate::api::once;
 use crate::api::orders::Order;
 use crate::api::tuning::calls::{RECEIPTS_KEPT, SALVAGE_NOTED_EVERY};
-use crate::encoding::{encode, take, take_stored};
+use crate::encoding::{encode_into, take, take_stored};
 use crate::mail::{Content, Letter};
 use crate::time::WallTime;
 
@@ -85,11 +85,16 @@ impl RuntimeState {
     /// The receipts follow the other fields, unless there are none, as in all formats before 12.
     /// From format 13 on, an author who is known follows them.
     pub(in crate::actor) fn encode(&self) -> Bytes {
-        match self.author {
-            Author::Player(_) if self.started => encode(&(self, &self.receipts, &self.author)),
-            _ if self.receipts.is_empty() => encode(self),
-            _ => encode(&(self, &self.receipts)),
+        let (mut out, has_author) =
+            (Vec::new(), matches!(self.author, Author::Player(_)) && self.started);
+        encode_into(&mut out, self);
+        if has_author || !self.receipts.is_empty() {
+            encode_into(&mut out, &self.receipts);
         }
+        if has_author {
+            encode_into(&mut out, &self.author);
+        }
+        out.into_boxed_slice().into()
     }
 
     pub(in crate::actor) fn decode(mut bytes: &[u8]) -> postcard::Result<Self> {

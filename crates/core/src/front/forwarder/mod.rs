@@ -30,6 +30,7 @@ use crate::ids::{Generation, NodeId};
 use crate::peer::front::{ForwarderReport, FrontMessage, Probe};
 use crate::peer::{PeerMessage, Traffic};
 use crate::time::Instant;
+use crate::version::Versions;
 
 /// What a forwarder was told to do. It only advances to later variants.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +49,8 @@ pub enum Ending {
     Removed,
     /// Its layout is not the cluster's, as this sentence explains.
     Refused(String),
+    /// Its build of Decant is too old or too new, as this sentence explains.
+    OtherVersion(String),
 }
 
 /// One run of a forwarder. It is driven as a [`Node`](crate::Node) is, and uses only the links, the
@@ -86,10 +89,11 @@ impl Forwarder {
         name: String,
         address: SocketAddrV4,
         layout: Layout,
+        versions: Versions,
         fresh_seed: u32,
     ) -> Self {
         Self {
-            me: Listing { id, name, address, is_leaving: false },
+            me: Listing { id, name, address, is_leaving: false, versions },
             layout,
             record: FrontRecord::new(layout, fresh_seed),
             nodes: Nodes::default(),

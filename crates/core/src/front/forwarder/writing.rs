@@ -3,10 +3,10 @@
 //! No write is repeated. Each tick works out afresh what the record should say.
 
 use super::{Ending, Forwarder, Order};
-use crate::api::directory::{FRONT, Outcome, Txn, TxnId};
+use crate::api::directory::{FRONT, Outcome, Txn, TxnId, VERSION};
 use crate::api::warning::Warning;
 use crate::cluster::front_record::FrontRecord;
-use crate::cluster::records;
+use crate::cluster::{records, upgrade};
 use crate::driver::Action;
 use crate::front::ebb::Ebb;
 use crate::front::host_of;
@@ -26,12 +26,13 @@ impl Forwarder {
         }
         if !self.is_listed() {
             let has_left = (self.order != Order::Stay).then_some(Ending::Left);
-            self.ending = has_left.or_else(|| self.conflict().map(Ending::Refused));
+            let misfit =
+                self.nodes.view.active_version.and_then(|it| upgrade::misfit(it, self.me.versions));
+            let refusal = misfit.map(Ending::OtherVersion).or(self.conflict().map(Ending::Refused));
+            self.ending = has_left.or(refusal);
         }
         // A directory that no node has joined may replace a lost one, and a key would keep it from being recovered.
-        let is_unused = !self.nodes.view.is_founded()
-            && self.nodes.view.member_count() == 0
-            && !self.is_listed();
+        let is_unused = self.nodes.view.active_version.is_none() && !self.is_listed();
         if self.ending.is_some() || !self.nodes.view.reachable || is_unused {
             return;
         }
@@ -42,7 +43,8 @@ impl Forwarder {
             let (expect, write) =
                 (self.nodes.view.entry(FRONT), records::entry(FRONT.into(), &next));
             self.writing = Writing { submitted: self.writing.submitted + 1, open: Some(next) };
-            let txn = Txn { expect: vec![expect], write: vec![write] };
+            let txn =
+                Txn { expect: vec![expect, self.nodes.view.entry(VERSION)], write: vec![write] };
             self.actions.push_back(Action::Directory(TxnId(self.writing.submitted), txn));
         }
     }

@@ -5,8 +5,9 @@
 use std::{io, mem, net::SocketAddrV4, time::Instant};
 
 use bytes::{Bytes, BytesMut};
-use decant_core::driver::{decode_from_peer, encode_for_peers};
+use decant_core::api::{decode_from_peer, encode_for_peers};
 use decant_core::ids::ConnectionId;
+use decant_core::version::Version;
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 
@@ -201,13 +202,14 @@ fn pack(connection: Connection) -> io::Result<Bytes> {
     let silence = presence.save();
     let image = Image { flow, origin, tcp, input, output, tls, websocket, tag, silence };
     let mut bytes = Vec::new();
-    encode_for_peers(&mut bytes, &image);
+    encode_for_peers(&mut bytes, Version::OLDEST, &image);
     Ok(bytes.into())
 }
 
 #[test]
 fn formats_of_moved_sockets_change_only_with_their_version() {
-    let layout = decant_layouts::Layout::of(|it| drop(Image::deserialize(it.walker()).unwrap()));
-    let name = format!("sockets-{}", decant_core::driver::PEER_VERSIONS.1);
-    decant_layouts::pin(&name, &layout, "raise PEER_VERSIONS");
+    let gates = decant_layouts::check("sockets", Version::OF_PEERS, |it| {
+        Version(it.version).lay_out(|| Image::deserialize(it.walker()).unwrap());
+    });
+    decant_layouts::require_young(&gates, Version::OLDEST.0);
 }

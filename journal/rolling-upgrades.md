@@ -1,0 +1,41 @@
+# Rolling upgrades of Decant itself
+
+**The problem.** Every change of the peer protocol needed a stop of all nodes, and the first write of a new build locked the old one out of its disk. A trial as a new user named that as the first reason not to use Decant.
+
+## One version in the directory
+
+As in etcd and Kafka, one number holds new formats back until an operator raises it. Tagged fields were the alternative, and would let an old node ignore a field that mends a bug.
+
+**Raising it takes one write.** The first design had three steps: bar old builds, look at a fresh view, raise. A node that died after the first step would have left a rollback barred. Now each join writes its id to
+`last-join` without expecting that key, so joins don't contend, and the raise expects `last-join` and the front's record as they were in the view that it judged. Each join expects the version.
+
+**A stopped cluster may skip releases,** because stored data opens in every later release. The first node then raises the version by the same write.
+
+## Gates are in the values, and not in the encoders
+
+The first design had each encoder leave out the fields above the active version. That had three faults:
+
+- Some fifty calls of the encoder, many on workers and socket threads, would have needed the active version.
+- A node whose view is late would drop a field when it passes on or saves what a quicker node has sent. For a stored value that is a silent loss.
+- Nothing would stop anybody from sending a new variant early.
+
+Now a `Gate` or a filled `Since` can be had only from a high enough version, or by decoding one. The encoder tries the lowest layout, and tries again if it has met a filled field. So it never drops
+anything, and needs no version. A value without new fields costs nothing more when stored, and one byte on a link. A stored value with a new field is encoded twice and has three more bytes. A link remembers the layout that it has needed.
+
+The price is that a gate of the wire stays for one more release. A build sends its oldest layout wherever that will do, so the next build must still read that layout.
+
+## What else stood in the way
+
+| trap | mend |
+| --- | --- |
+| Conditions compared re-encoded JSON. | Other nodes' records are expected as stored. Those of shards and doors are known before the view has them, so their text is pinned. |
+| An unreadable record counted as absent, and its member as dead. | The view keeps the last value, and status names the key. |
+| Each frame on disk had the newest format. | It has the build's oldest version. The directory, and not the disk, refuses an old build, with a better message. |
+| A moved socket had no version. | It has one, and a pinned layout. |
+| The gateway's live struct is what moves. | It stays so. A second struct would repeat some 60 fields, and the pinned layout already fails on any field that is neither skipped nor gated. |
+| The admin API refuses unknown keys. | It still does, since a misspelt key must not widen an order. The requests of a roll are pinned, and a status may lack any key. |
+
+**A trial with real changes.** A scratch build of version 20 had a filled `Since` in each piece of the log, in a move's offer, in the gateway's connection and in the socket's image. The test of real nodes
+passed between that build and the one of version 19, in 92 s. It also showed that the pinned layout of format 8 must be walked as of the first version.
+
+`hold_version` lets one build play the release before. The test of real nodes uses it while `scripts/build-previous` names no commit.

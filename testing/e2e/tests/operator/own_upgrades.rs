@@ -1,0 +1,174 @@
+//! Decant upgrades itself under traffic. `scripts/build-previous` names the release that it comes from.
+
+use std::{
+    fs, os::unix::fs::symlink, path::PathBuf, process::Command, thread::sleep, time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use decant_core::api::operator::{Command as Order, Reply};
+use decant_core::version::Version;
+use decant_harness::{
+    check,
+    cluster::{Cluster, Disk, NetworkKind, Plan},
+    crowd::Crowd,
+    eventually,
+    ledger::{Account, Enter},
+    raw::RawClient,
+};
+
+use crate::command::{Exits, decant, decant_of, has};
+
+/// The programs of one release.
+struct Release {
+    node: PathBuf,
+    decant: PathBuf,
+    setting: &'static str,
+}
+
+impl Release {
+    fn newest() -> Self {
+        let (node, decant) =
+            (env!("CARGO_BIN_EXE_scenario-node"), env!("CARGO_BIN_EXE_decant-under-test"));
+        Self { node: node.into(), decant: decant.into(), setting: "hold_version=false" }
+    }
+
+    fn previous() -> Result<Self> {
+        let built =
+            Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-previous"))
+                .output()?;
+        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+        let folder = PathBuf::from(String::from_utf8(built.stdout)?.trim());
+        if folder.as_os_str().is_empty() {
+            return Ok(Self { setting: "hold_version=true", ..Self::newest() });
+        }
+        let (node, decant) = (folder.join("scenario-node"), folder.join("decant-under-test"));
+        Ok(Self { node, decant, ..Self::newest() })
+    }
+
+    fn start_node(&self, cluster: &Cluster, node: &str) -> Result<()> {
+        cluster.set_own_settings(node, &[self.setting])?;
+        cluster.restart_with(node, &self.node, &[])
+    }
+
+    /// The plan's program for forwarders is a link.
+    fn start_forwarder(&self, cluster: &Cluster) -> Result<String> {
+        let link = cluster.plan().decant.as_ref().context("there is no link")?;
+        _ = fs::remove_file(link);
+        symlink(&self.decant, link)?;
+        cluster.add_forwarder(&[self.setting])
+    }
+
+    /// Rolls to this release with its own command, which so has to deal with the other's nodes.
+    fn roll(&self, cluster: &Cluster, nodes: &str, with_forwarders: bool) -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let mut roll = decant_of(&self.decant, cluster, &format!("roll {nodes} --timeout 1m"));
+        roll.args(["--exec", "touch $NODE_NAME"]).current_dir(&folder);
+        roll.args(with_forwarders.then_some("--forwarders=touch $NODE_NAME"));
+        let mut roll = roll.spawn()?;
+        while roll.try_wait()?.is_none() {
+            for file in fs::read_dir(&folder)? {
+                let file = file?;
+                let name = file.file_name().to_string_lossy().into_owned();
+                fs::remove_file(file.path())?;
+                if let Ok(forwarder) = cluster.take_forwarder(&name) {
+                    forwarder.retire()?;
+                    self.start_forwarder(cluster)?;
+                } else {
+                    ensure!(cluster.terminate_keeping_disk(&name)?.success(), "{name} didn't stop");
+                    self.start_node(cluster, &name)?;
+                }
+            }
+            sleep(Duration::from_millis(20));
+        }
+        roll.exits_with(0).map(drop)
+    }
+}
+
+/// A client that can neither resume nor hand over, so its socket has to move.
+struct Plain {
+    subject: String,
+    socket: RawClient,
+    entries: u64,
+}
+
+impl Plain {
+    fn connect(cluster: &Cluster, subject: String, entries: u64) -> Result<Self> {
+        let mut socket = RawClient::stranger_at(cluster, &cluster.doors()[0]);
+        socket.hello(&cluster.token(&subject, &["ledger/*"], false), None)?;
+        socket.join(&format!("ledger/{subject}"))?;
+        Ok(Self { subject, socket, entries })
+    }
+
+    fn write(&mut self) -> Result<()> {
+        self.entries += 1;
+        let entry = Enter { writer: self.subject.clone(), number: self.entries, copy_to: None };
+        let (account, _) = self.socket.call(&entry).context(self.subject.clone())?;
+        check!(account == Account::clean(self.entries), "{} has {account:?}", self.subject)
+    }
+}
+
+fn subjects_at(cluster: &Cluster, node: &str) -> Result<Vec<String>> {
+    match cluster.command(node, Order::Connections(Default::default()))?? {
+        Reply::Connections(list) => Ok(list.connections.into_iter().map(|it| it.subject).collect()),
+        other => bail!("{node} has answered {other:?}"),
+    }
+}
+
+#[test]
+fn decant_rolls_forward_back_and_forward_with_a_kill_and_finishes() -> Result<()> {
+    let (old, new, folder) = (Release::previous()?, Release::newest(), tempfile::tempdir()?);
+    let (network, link) = (NetworkKind::Front, Some(folder.path().join("decant")));
+    let plan =
+        Plan { network, decant: link, forwarders: 0, keeps_cordons: true, ..Plan::new(&old.node) };
+    let cluster = &Cluster::launch(plan.with(&[old.setting]))?;
+    if cluster.skips_without_root() {
+        return Ok(());
+    }
+    (0..2).try_for_each(|_| old.start_forwarder(cluster).map(drop))?;
+    cluster.wait_settled()?;
+    let crowd = Crowd::start(cluster)?;
+    let plain = (0..24).map(|number| Plain::connect(cluster, format!("plain-{number}"), 0));
+    let mut plain = plain.collect::<Result<Vec<_>>>()?;
+    plain.iter_mut().try_for_each(Plain::write)?;
+    let (before, after) = (Version::OLDEST, Version::NEWEST);
+    let status = || decant(cluster, "status").exits_with(0);
+
+    new.roll(cluster, "--all", true)?;
+    plain.iter_mut().try_for_each(Plain::write)?;
+    has(&status()?, &format!("{before}; all builds are ready for {after}"))?;
+    old.roll(cluster, "--all", true)?;
+    plain.iter_mut().try_for_each(Plain::write)?;
+    ensure!(decant(cluster, "upgrade finish --json").json(0)?["to"] == before.0);
+
+    // A new node is killed, and the old build starts on its disk.
+    new.roll(cluster, "n1 n2", false)?;
+    let cut = subjects_at(cluster, "n2")?;
+    cluster.kill("n2")?;
+    old.start_node(cluster, "n2")?;
+    cluster.wait_settled()?;
+    for client in plain.iter_mut().filter(|it| cut.contains(&it.subject)) {
+        *client = eventually(|| Plain::connect(cluster, client.subject.clone(), client.entries))?;
+    }
+    plain.iter_mut().try_for_each(Plain::write)?;
+    has(&decant(cluster, "upgrade finish").exits_with(5)?, "f5, f6, n2, n3, n4")?;
+    new.roll(cluster, "n2 n3 n4", false)?;
+    has(&status()?, &format!("to reach {after}, roll f5, f6"))?;
+    has(&decant(cluster, "upgrade finish").exits_with(5)?, "still runs on f5, f6;")?;
+    new.roll(cluster, "n1", true)?;
+    ensure!(decant(cluster, "upgrade finish --json").json(0)?["to"] == after.0);
+
+    // Sockets and actors move in the new version's layouts, and the old build is barred.
+    cluster.drain("n3")?;
+    ensure!(cluster.status("n3")?.counters.sockets_moved > 0, "no socket has moved");
+    cluster.switch_off("n3", Disk::Kept)?;
+    old.start_node(cluster, "n3")?;
+    let forwarder = cluster.take_forwarder(&old.start_forwarder(cluster)?)?;
+    for name in ["n3", &forwarder.name] {
+        eventually(|| has(&cluster.log(name), &format!("start a build of version {after}")))?;
+    }
+    cluster.kill("n3")?;
+    plain.iter_mut().try_for_each(Plain::write)?;
+    let (resumes, most) =
+        (crowd.finish()?, cut.iter().filter(|it| it.starts_with("writer")).count());
+    check!(resumes <= most as u64, "{resumes} clients have resumed, and the killed node had {most}")
+}
