@@ -28,7 +28,12 @@ pub fn encode_for_peers(out: &mut Vec<u8>, least: Version, value: &impl Serializ
 }
 
 /// Reads what [`encode_for_peers`] has written. An unknown layout is an error, and is never misread.
-pub fn decode_from_peer<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+pub fn decode_from_peer<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, String> {
+    take_from_peer(&mut bytes)
+}
+
+/// The same, and takes the value off `bytes`.
+pub(crate) fn take_from_peer<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, String> {
     let (version, rest) =
         postcard::take_from_bytes::<Version>(bytes).map_err(|it| it.to_string())?;
     if !Version::OF_PEERS.contains(&version.0) || version < Version::FIRST {
@@ -37,7 +42,10 @@ pub fn decode_from_peer<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> 
             "it is of version {version}, which a build of version {own} can't read"
         ));
     }
-    version.lay_out(|| postcard::from_bytes(rest)).0.map_err(|it| it.to_string())
+    let value;
+    (value, *bytes) =
+        version.lay_out(|| postcard::take_from_bytes(rest)).0.map_err(|it| it.to_string())?;
+    Ok(value)
 }
 
 fn append_from(
@@ -172,9 +180,12 @@ pub(crate) use stored;
 /// Takes the first value off `bytes`, whichever format it has.
 pub(crate) fn take_stored<'a, T: Stored<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<T> {
     let version = take_version(bytes)?;
-    let Some(rest) = bytes.strip_prefix(T::MARK) else { return T::take_format_8(bytes) };
-    *bytes = rest;
-    version.lay_out(|| T::take_marked(bytes)).0
+    let (value, _) = version.lay_out(|| {
+        let Some(rest) = bytes.strip_prefix(T::MARK) else { return T::take_format_8(bytes) };
+        *bytes = rest;
+        T::take_marked(bytes)
+    });
+    value
 }
 
 /// Converts a value to a type that decodes what it encodes.

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::actor::{self, Attendance, Entry, Receipts, RuntimeState, address_in};
 use crate::api::client::{Grant, Recalled};
+use crate::api::trust::Pass;
 use crate::driver::PeerMessage;
-use crate::encoding::{decode_from_peer, encode, encode_for_peers, take, take_stored};
+use crate::encoding::{Stored, decode_from_peer, encode, encode_for_peers, take, take_stored};
 use crate::gateway::Connection;
 use crate::ids::{ActorId, NodeId};
 use crate::log::{self, INDEX_SEAL, Record};
@@ -118,6 +119,7 @@ fn what_peers_say_changes_only_with_their_version() {
             Connection::deserialize(layout.walker()).unwrap();
             // A connection has these as bytes, in its overflow.
             _ = <(Result<Grant, Failure>, Recalled)>::deserialize(layout.walker()).unwrap();
+            Pass::deserialize(layout.walker()).unwrap();
         });
     });
     // What is stored may never be written anew, so its gates stay.
@@ -132,7 +134,7 @@ macro_rules! sample {
     ($release:ident: $($fields:ident: $type:ty,)* | $($variants:tt)*) => {
         #[allow(dead_code, reason = "a layout's walk builds them")]
         mod $release {
-            use super::*;
+            use crate::formats::*;
 
             #[derive(Debug, PartialEq, Serialize, Deserialize)]
             pub(super) struct Report {
@@ -197,6 +199,25 @@ fn a_new_field_is_never_dropped_and_values_of_both_layouts_may_follow_each_other
     assert!(
         matches!(later, Ok(opened::Message::Reports(it)) if it[1].more.as_deref() == Some("new"))
     );
+}
+
+/// Format 8's runtime state is converted so.
+impl Stored<'_> for gated::Report {
+    const MARK: &'static [u8] = b"9";
+
+    fn take_marked(bytes: &mut &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(bytes)
+    }
+
+    fn take_format_8(bytes: &mut &[u8]) -> postcard::Result<Self> {
+        Self::take_marked(bytes)
+    }
+}
+
+#[test]
+fn a_value_of_format_8_is_read_without_the_fields_of_later_versions() {
+    let read = take_stored(&mut &encode(&old::Report { first: 1, last: 2 })[..]);
+    assert_eq!(read, Ok(gated::Report { first: 1, more: Since::default(), last: 2 }));
 }
 
 #[test]

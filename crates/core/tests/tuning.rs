@@ -18,7 +18,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("api/front.rs", &["MAX_DOORS", "PREFIX"]),
     ("ids.rs", &["MOST_PARTS"]),
     ("version.rs", &["OF_PEERS"]),
-    ("encoding.rs", &["VERSION_MARK", "VERSION_BYTES"]),
+    ("encoding.rs", &["VERSION_BYTES"]),
     ("cold_storage/catalog.rs", &["AWAKE"]),
     ("object_layout/image.rs", &["LEDGER_OFFSET"]),
     ("object_layout/pack.rs", &["CHECKSUM_BYTES"]),

@@ -11,6 +11,7 @@ use decant_core::api::directory::RESTORED;
 use decant_core::api::operator::Command;
 use decant_core::driver::Event;
 use decant_core::ids::{NodeId, Range};
+use decant_core::version::Version;
 use decant_wire::Address;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
@@ -74,7 +75,7 @@ impl Attempt {
         let first = cuts.values().min_by_key(|cut| cut.time)?;
         let shards = cuts.values().flat_map(|cut| &cut.shards);
         Some(Manifest {
-            format: first.format,
+            format: cuts.values().map(|cut| cut.format).max()?,
             time: first.time,
             cluster_time: cuts.values().map(|cut| cut.cluster_time).max().unwrap_or_default(),
             clock_steps: cuts.values().map(|cut| cut.clock_steps).max().unwrap_or_default(),
@@ -189,7 +190,9 @@ impl World {
     pub(crate) fn restored_from(&mut self, manifest: &Manifest) -> Self {
         self.note(|| "RESTORE".into());
         let (nodes, faults) = (self.plan.config.replicas, vec![crate::Fault::Crash]);
-        let plan = Plan { nodes, faults, early: false, seed: !self.plan.seed, ..self.plan.clone() };
+        let mut plan =
+            Plan { nodes, faults, early: false, seed: !self.plan.seed, ..self.plan.clone() };
+        plan.old_builds_percent.take_if(|_| manifest.format > Version::OLDEST.0);
         let mut restored = World::new(plan, self.trace.min(Trace::Story));
         restored.history().restored_from = Some(BTreeMap::new());
         restored.history().is_mended = true;

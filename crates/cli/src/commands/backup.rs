@@ -99,6 +99,10 @@ impl Backup {
         let node = cluster.best_informed_node().await?;
         let closed = node.close_backup(&self.url, Some(manifest)).await;
         *may_be_closed |= !matches!(closed, Err(ClientError::Refused(Refusal::BadBackup(_))));
+        if !*may_be_closed && node.cluster().await?.upgrade.version.0 != manifest.format {
+            *written = None;
+            return Err(Kind::Failed.because("an upgrade of Decant was finished meanwhile"));
+        }
         Ok(closed.map(|()| manifest.clone())?)
     }
 

@@ -28,10 +28,11 @@ use crate::api::tuning::credit::{
 use crate::api::tuning::liveness::TICK;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::encoding::{encode_into, take};
+use crate::encoding::{encode_for_peers, take_from_peer};
 use crate::ids::ConnectionId;
 use crate::mail::Dispatch;
 use crate::time::Instant;
+use crate::version::Version;
 
 /// One thing that has waited.
 pub(super) enum Waited {
@@ -68,13 +69,13 @@ impl Overflow {
     pub(super) fn push_checked(&mut self, frame: &ClientFrame, checked: &impl Serialize) {
         self.append(|chunk| {
             binary::encode_client(frame, chunk);
-            encode_into(chunk, checked);
+            encode_for_peers(chunk, Version::OLDEST, checked);
         });
     }
 
     fn pop_checked<T: DeserializeOwned>(&mut self) -> T {
         let mut rest = &self.older[..];
-        let checked = take(&mut rest).expect("it was encoded behind its frame");
+        let checked = take_from_peer(&mut rest).expect("it was encoded behind its frame");
         self.older.advance(self.older.len() - rest.len());
         checked
     }

@@ -18,6 +18,9 @@ use crate::log::{Chain, Log, Record};
 use crate::placement::Drain;
 use crate::time::Instant;
 
+const NEWER_BACKUP: &str = "it is of a later version of Decant than the first node that joined; \
+                            begin again with an empty directory, and only with the newer build";
+
 #[derive(Debug)]
 pub(crate) enum Membership {
     Outside,
@@ -86,6 +89,11 @@ impl Membership {
         matches!(self, Self::Restoring(..) | Self::Logging(..) | Self::Founding(..))
     }
 
+    fn unrestorable(cx: &mut Context, why: DataError) -> Self {
+        cx.warn(Warning::Unrestorable(why.clone()));
+        Self::Unrestorable(why)
+    }
+
     pub(crate) fn problem(&self) -> Option<String> {
         let Self::Unrestorable(why) = self else { return None };
         Some(Warning::Unrestorable(why.clone()).to_string())
@@ -129,6 +137,10 @@ impl Membership {
             // A node whose disk has failed is draining, and may be closing its log already.
             Self::Waiting(since) if may_found(cx, since) && log.is_open() && !cx.is_cordoned() => {
                 match cx.view.value::<Manifest>(RESTORED) {
+                    // An older build joined while a newer one brought the backup in.
+                    Some(it) if it.format > cx.view.version().0 => {
+                        Self::unrestorable(cx, DataError::Inconsistent(NEWER_BACKUP))
+                    }
                     // The choice of the time needs the directory, which a founded cluster must do without.
                     _ if !cx.clock.is_known() => return,
                     // Its generation and its alarms would go by one machine's clock.
@@ -152,10 +164,7 @@ impl Membership {
                     host.turn_away(cx, log, Range::ALL);
                     waiting
                 }
-                Err(why) => {
-                    cx.warn(Warning::Unrestorable(why.clone()));
-                    Self::Unrestorable(why)
-                }
+                Err(why) => Self::unrestorable(cx, why),
             },
             // A node that stops before the founding throws its disk away, so all replicas must still live.
             Self::Logging(index, origin) if log.committed() >= index => {

@@ -9,6 +9,7 @@ use decant_core::api::{
     backup::{BackupOrder, BackupStatus, BackupStep, CutNumber, Manifest, divide},
     operator::{Command, Phase, Reply},
 };
+use decant_core::version::Version;
 use decant_e2e::lots::{Bid, Lot};
 use decant_e2e::trader::{Books, Mint, Show, Trade};
 use decant_harness::{
@@ -181,6 +182,43 @@ fn a_backup_begins_again_when_a_node_dies_in_it() -> Result<()> {
     cluster.store().resume()?;
     has(&command.exits_with(0)?, "Attempt 1 of 20 failed: n3")?;
     restore(&mut cluster, market, ("s3://decant/new-store", &backup), COINS_EACH)
+}
+
+#[test]
+fn a_backup_begins_again_when_an_upgrade_is_finished_in_it_and_only_newer_builds_restore_it()
+-> Result<()> {
+    let plan = Plan { store: StoreKind::S3, ..plan(4) };
+    let mut cluster = Cluster::start(plan.with(&["hold_version=true"]))?;
+    let market = Market::open(&cluster, NEVER)?;
+    cluster.change_settings(&["hold_version=false"]);
+    for node in cluster.running() {
+        ensure!(cluster.terminate_keeping_disk(&node)?.success(), "{node} didn't stop");
+        cluster.restart(&node)?;
+        cluster.wait_settled()?;
+    }
+    let (before, across) = (url(&cluster, "before"), url(&cluster, "across"));
+    decant(&cluster, &format!("backup {before}")).exits_with(0)?;
+
+    // Without the store no node can finish its part.
+    cluster.store().pause()?;
+    let command = decant(&cluster, &format!("backup {across}")).spawn()?;
+    eventually(|| match obey(&cluster, "n3", BackupOrder::Look)?.step {
+        BackupStep::Writing(_) => Ok(()),
+        step => bail!("n3 is at {step:?}"),
+    })?;
+    decant(&cluster, "upgrade finish").exits_with(0)?;
+    cluster.store().resume()?;
+    has(&command.exits_with(0)?, "Attempt 1 of 20 failed: an upgrade")?;
+    restore(&mut cluster, market, ("s3://decant/new", &across), COINS_EACH)?;
+
+    cluster.change_settings(&["hold_version=true"]);
+    start_anew(&mut cluster, "s3://decant/refused", &across)?;
+    for node in cluster.running() {
+        eventually(|| has(&cluster.log(&node), &format!("has format {}, and", Version::NEWEST)))?;
+    }
+    start_anew(&mut cluster, "s3://decant/old", &before)?;
+    cluster.wait_settled()?;
+    count_coins(&cluster, COINS_EACH).map(drop)
 }
 
 #[test]

@@ -1,7 +1,12 @@
 //! Decant upgrades itself under traffic. `scripts/build-previous` names the release that it comes from.
 
 use std::{
-    fs, os::unix::fs::symlink, path::PathBuf, process::Command, thread::sleep, time::Duration,
+    fs,
+    os::unix::fs::symlink,
+    path::PathBuf,
+    process::Command,
+    thread::{self, sleep},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,7 +21,9 @@ use decant_harness::{
     raw::RawClient,
 };
 
+use crate::backups::url;
 use crate::command::{Exits, decant, decant_of, has};
+use crate::recovery::{recover, start_an_empty_etcd};
 
 /// The programs of one release.
 struct Release {
@@ -171,4 +178,71 @@ fn decant_rolls_forward_back_and_forward_with_a_kill_and_finishes() -> Result<()
     let (resumes, most) =
         (crowd.finish()?, cut.iter().filter(|it| it.starts_with("writer")).count());
     check!(resumes <= most as u64, "{resumes} clients have resumed, and the killed node had {most}")
+}
+
+/// Starts the node, and demands that it exits with 2 and these words.
+fn is_refused(cluster: &Cluster, node: &str, words: &str) -> Result<()> {
+    cluster.restart(node)?;
+    let why = eventually(|| cluster.check_processes().err().context("it still runs"))?;
+    has(&why.to_string(), "exit status: 2")?;
+    has(&cluster.log(node), words)?;
+    cluster.kill(node)
+}
+
+#[test]
+fn a_finished_upgrade_outlasts_the_loss_of_etcd() -> Result<()> {
+    let mut cluster = Cluster::start(crate::plan(4).with(&["hold_version=true"]))?;
+    cluster.change_settings(&["hold_version=false"]);
+    let (cluster, crowd) = (&cluster, Crowd::start(&cluster)?);
+    for node in cluster.running() {
+        ensure!(cluster.terminate_keeping_disk(&node)?.success(), "{node} didn't stop");
+        cluster.restart(&node)?;
+        cluster.wait_settled()?;
+    }
+    let rebuild = |backup| {
+        cluster.directory().destroy()?;
+        start_an_empty_etcd(cluster)?;
+        has(&decant(cluster, "upgrade finish").exits_with(5)?, "directory")?;
+        decant(cluster, &format!("backup {}", url(cluster, backup))).exits_with(0)?;
+        eventually(|| decant(cluster, &recover(cluster)).exits_with(0))?;
+        eventually(|| decant(cluster, "status --json").json(0))
+    };
+    ensure!(rebuild("before")?["upgrade"]["version"] == Version::OLDEST.0);
+    decant(cluster, "upgrade finish").exits_with(0)?;
+    ensure!(rebuild("after")?["upgrade"]["version"] == Version::NEWEST.0);
+
+    ensure!(cluster.terminate_keeping_disk("n4")?.success(), "n4 didn't stop");
+    cluster.set_own_settings("n4", &["hold_version=true"])?;
+    is_refused(cluster, "n4", &format!("start a build of version {}", Version::NEWEST))?;
+    crowd.finish().map(drop)
+}
+
+/// The version in the directory is set back, as if this build were three releases ahead.
+#[test]
+fn only_a_cluster_that_has_stopped_may_skip_releases() -> Result<()> {
+    let cluster = &Cluster::start(crate::plan(4))?;
+    let mut client = Plain::connect(cluster, "ada".into(), 0)?;
+    client.write()?;
+    ensure!(cluster.terminate("n4")?.success(), "n4 didn't stop");
+    cluster.enter()?;
+    let (endpoints, long_ago) = (cluster.directory().endpoints().join(","), Version::NEWEST.0 - 3);
+    let put = ["--endpoints", &endpoints, "put", "decant/version", &long_ago.to_string()];
+    Command::new("etcdctl").args(put).exits_with(0)?;
+    is_refused(cluster, "n4", &format!("first roll to a build of version {}", long_ago + 1))?;
+
+    let nodes = cluster.running();
+    thread::scope(|scope| {
+        let stops = Vec::from_iter(nodes.iter().map(|it| scope.spawn(|| cluster.terminate(it))));
+        stops
+            .into_iter()
+            .try_for_each(|it| check!(it.join().unwrap()?.success(), "a node didn't stop"))
+    })?;
+    ["n1", "n2", "n3", "n4"].into_iter().try_for_each(|node| cluster.restart(node))?;
+    cluster.wait_settled()?;
+    eventually(|| Plain::connect(cluster, "ada".into(), 1))?.write()?;
+    let finished = decant(cluster, "upgrade finish --json").json(0)?;
+    check!(
+        finished["from"] == Version::OLDEST.0 && finished["to"] == Version::NEWEST.0,
+        "{finished}"
+    )
 }

@@ -39,6 +39,10 @@ fn a_door_opens_once_most_nodes_list_it_and_moves_until_none_does() {
 
         // It has to leave nodes that don't list it, whichever of them gets it.
         roll(world, &[0, 1, 2, 3, 0, 1, 2, 3], false)?;
+        for _ in 0..2 {
+            let host = holder(world)?;
+            host.into_iter().try_for_each(|it| world.restart_by_a_drain(it))?;
+        }
         ensure!(holder(world)?.is_some(), Progress, "it has closed though a node lists it");
         roll(world, &[4], false)?;
         ensure!(holder(world)?.is_none(), Progress, "it isn't retired");

@@ -186,6 +186,24 @@ fn a_release_that_added_a_kind_rolls_back_by_drains_and_piles_nothing_on_its_las
     });
 }
 
+/// So many rooms wait side by side that they would take nearly all of the other actors along.
+#[test]
+fn rooms_that_wait_in_a_rollback_stop_taking_their_neighbours_to_a_full_node() {
+    let adjust = |it: &mut Plan| {
+        (it.keeps_version, it.adds_rooms, it.actors) = (false, true, 600);
+        it.config.sleep_after = Duration::from_secs(600);
+    };
+    tell_balanced(adjust, |world| {
+        world.running().into_iter().try_for_each(|host| upgrade(world, host))?;
+        (0..600).try_for_each(|actor| world.sit(actor).map(drop))?;
+        world.operator.upgraded = false;
+        (0..4).try_for_each(|host| world.restart_by_a_drain(host))?;
+        let percent = (share_of(world, 4)? * 100.0) as u32;
+        ensure!(percent <= 65, Progress, "the last node of the release has {percent}%");
+        (0..4).try_for_each(|host| upgrade(world, host))
+    });
+}
+
 fn plan_many_actors(it: &mut Plan) {
     plan(it);
     (it.nodes, it.actors, it.config.sleep_after) = (3, 60, Duration::from_secs(600));

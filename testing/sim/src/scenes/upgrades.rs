@@ -1,13 +1,16 @@
-//! The order that finishes an upgrade of Decant meets an old build that joins.
+//! An old build of Decant joins just as an upgrade is finished, or as a newer backup is brought in.
 
 use decant_core::ForwarderEnding;
+use decant_core::api::backup::Manifest;
+use decant_core::api::directory::{FOUNDED, RESTORED, VERSION};
 use decant_core::api::operator::Command;
+use decant_core::version::Version;
 
-use super::stage::tell_with;
+use super::stage::{self, tell_with};
 use crate::agenda::SECOND;
-use crate::check::{Verdict, ensure};
+use crate::check::{Verdict, Violation, ensure};
 use crate::world::World;
-use crate::{Plan, forwarders};
+use crate::{Plan, Trace, forwarders};
 
 fn plan(plan: &mut Plan) {
     plan.old_builds_percent = Some(0);
@@ -82,4 +85,46 @@ fn an_old_forwarder_holds_an_upgrade_up_and_is_refused_after_it() {
             matches!(world.front.machines[late].ending, Some(ForwarderEnding::OtherVersion(_)))
         })
     });
+}
+
+/// Three old nodes start in a directory that has the manifest of an empty backup.
+fn restore_with_old_builds(format: Version, has_joined: bool) -> Result<World, Violation> {
+    let plan = Plan { old_builds_percent: Some(100), ..stage::plan(0) };
+    let manifest = Manifest {
+        format: format.0,
+        time: Default::default(),
+        cluster_time: Default::default(),
+        clock_steps: Default::default(),
+        game_version: 1,
+        address_key: plan.config.fresh_address_key,
+        generation: Default::default(),
+        parts: Vec::new(),
+        bans: Vec::new(),
+        schemas: Vec::new(),
+    };
+    let mut world = World::new(plan, Trace::Story);
+    let text = serde_json::to_string(&manifest).expect("a manifest is plain data");
+    world.directory.keys.insert(RESTORED.into(), text);
+    if has_joined {
+        world.begin_at_the_old_version()?;
+    }
+    for _ in 0..3 {
+        let host = world.add_machine();
+        world.start(host);
+    }
+    world.run_for(10 * SECOND)?;
+    Ok(world)
+}
+
+#[test]
+fn no_cluster_is_founded_from_a_backup_of_a_later_version() -> Verdict {
+    for has_joined in [false, true] {
+        let has = |world: &World, key: &str| world.directory.keys.contains_key(key);
+        let world = restore_with_old_builds(Version::OLDEST, has_joined)?;
+        ensure!(has(&world, FOUNDED), Progress, "a backup of its own version isn't restored");
+        let world = restore_with_old_builds(Version::NEWEST, has_joined)?;
+        ensure!(!has(&world, FOUNDED), Contract, "an old build runs what a newer one has stored");
+        ensure!(has(&world, VERSION) == has_joined, Contract, "an old build has set the version");
+    }
+    Ok(())
 }
