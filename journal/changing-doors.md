@@ -16,3 +16,5 @@ may be in use elsewhere. A door is retired only when it has no clients or has lo
 
 **Other settings.** Reading every key for what two nodes must share found three that broke a mixed cluster without a word: `tls`, `clients.tls` with doors, and `doors.port`, which would have two nodes
 answer for one address. They are refused by name.
+
+**The first story missed the bug.** The new door opened on the last node that listed it, and stayed there until that node's turn. So no node that lacked the door ever had to give it away, and the mutant failed only at a later step. The story now drains the door's holder twice.

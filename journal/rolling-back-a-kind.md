@@ -14,7 +14,8 @@ the actors, and the last new node ended with 100% and had to be killed. A node g
 A node that empties itself because it is sick doesn't do that, since nobody has ordered those actors to stop.
 
 **The second funnel.** Waiting actors used to go back together with all actors between them. That is right after a death, and wrong in a rollback, where every
-shard has one. They now go together only until the target has twice its share, and singly after that. That bound comes from reading the code: the story of this rollback has too few rooms in a shard to fail without it.
+shard has one. They now go together only until the target has twice its share, and singly after that. With 120 actors that bound changes nothing. With 600, the last of five nodes ends with 50 to 52% of all ids, and with 74 to 80% without the bound (nine seeds).
+A release that adds a kind and keeps the game's version still ends with 99% on its last node, since nothing tells that from a dropped kind.
 
 **What it costs.** A rolled-back node stays empty until the next drain. Each awake actor of the new kind waits for one more move, and with thousands of them each may need a shard of its own.
 

@@ -39,3 +39,20 @@ The price is that a gate of the wire stays for one more release. A build sends i
 passed between that build and the one of version 19, in 92 s. It also showed that the pinned layout of format 8 must be walked as of the first version.
 
 `hold_version` lets one build play the release before. The test of real nodes uses it while `scripts/build-previous` names no commit.
+
+## What a second reader found
+
+| find | how it showed | mend |
+| --- | --- | --- |
+| A backup failed for good if the upgrade was finished between its cut and its manifest, and blamed the command's release. | On real nodes. A backup just before the finish passed. | The command begins again. |
+| An old build could join while a new one copied a newer backup in, and the cluster was then founded from that backup at the old version. | By reading, and then in a story. | The founder compares the backup with the version. |
+| A pass and format 8's runtime state were decoded outside any layout, so the first `Since` in a `Grant` or a runtime state would have made them unreadable. The test of format 8 hid that, since it sets the layout itself. | By reading, and then with sample types. | Both are read in their layouts, and the pass is pinned. |
+| The grants that wait in a moved connection had the encoding of stored data, though their gates are removed like those of the wire. | By reading. No test can show it before a gate is removed. | They name their version as peers' messages do. |
+| The tests of layers and of tuning failed. | | |
+
+**What held,** on real nodes with `hold_version`: without etcd a finish is refused and a backup works; a rebuilt directory keeps its version, before a finish and after it; a build that is too old or too new exits with 2;
+a stopped cluster skips releases, and a running one doesn't; the old build restores a backup from the middle of an upgrade, and refuses a later one; and the data of 7d97cce5 opens. In the simulator, 500 fresh seeds finished 183 upgrades and refused 648 finishes.
+The test of the roll took about 100 s on four crowded cores.
+
+**Not tried:** an import in an upgrade, and a whole run of `scripts/build-previous` with a commit named. In a fresh clone without a network, the script does nothing today, and with a commit it begins to compile.
+It will need git's history, and the crates of that commit's lock file.
