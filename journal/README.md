@@ -23,6 +23,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [What a turn costs beside its handler](turn-costs.md): forms in patches, rotating shadows, prefetching a visit, and the idle time of a busy actor.
 - [A busy actor's long visits](interims.md): logging and answering turns while their visit goes on.
 - [Wide turns](wide-turns.md): why a backlog lowered an actor's top rate, and how its entries reach the log now.
+- [A move that sends no history](summaries.md): rounds and summaries for an actor that outruns its move, and what `busy-rooms` still waits for.
 - [The worst waits beside large and busy states](large-states.md): what `heavy-state` and `busy-rooms` wait for.
 - [One patch for several turns](groups.md): why a stage of 8,000 fell a minute behind, when turns are grouped, and what a visit costs.
 - [Views that store nothing](views.md): how clients mirror a state, catch up, and go on through a drain.

@@ -31,7 +31,7 @@ a log that keeps up gains nothing and loses nothing.
 ## The result
 
 On 32 quiet cores and fresh seeds, `wide-turns` had main numbers of 245, 235 and 222 ms, of which 200 are the ordered pause. The quiet median was 7 to 9 ms.
-That build also had the first version of the rounds of a move. The older figures are from other days.
+That build also had the first version of [the rounds of a move](summaries.md). The older figures are from other days.
 
 ## What is left
 

@@ -43,6 +43,8 @@ pub(crate) enum JobResult {
     /// Its visit goes on.
     Interim(Interim),
     Snapshot(Box<Written>),
+    /// The entry that stands for the turns which a move has dropped, if it could be written.
+    Summary(ActorId, Option<Bytes>),
     /// The entries that stand in for the save which this visit holds up.
     Fallback(JobId, Vec<Bytes>),
     Fetch(Errand, Fetched),

@@ -39,6 +39,11 @@ impl<T: Data> Frozen<T> {
     pub fn write_whole(&self, out: &mut Vec<u8>) -> Result {
         self.carried.write_with(out, |out| codec::save_kept(out, &*self.value, self.is_logged))
     }
+
+    /// Appends the patch from an earlier state to this one, as [`patch::diff`] does.
+    pub fn write_patch(&self, base: &Self, out: &mut Vec<u8>, most_bytes: usize) -> Result {
+        patch::diff(out, &*self.value, &*base.value, most_bytes)
+    }
 }
 
 impl<T: Data> Shadowed<T> {

@@ -107,6 +107,12 @@ impl Plan {
             credit.mail_pool_bytes = pick(rng, &[1, 200, 4 << 10]);
             credit.allowance_bytes = credit.allowance_bytes.min(pick(rng, &[0, 150]));
         }
+        // Then a move goes on in rounds as soon as one turn waits for its target.
+        let rng = &mut Rng::with_seed(seed ^ 0x726f_756e);
+        if rng.u8(..4) == 0 {
+            let handoff = &mut plan.config.tuning.handoff;
+            (handoff.most_behind, handoff.entries_per_summary) = (0, pick(rng, &[0, 0, 1]));
+        }
         let rng = &mut Rng::with_seed(seed ^ 0x7265_616c);
         if rng.u8(..3) == 0 {
             plan.real_time = RealTime(rng.u16(..) | 1 << rng.u8(..2));

@@ -6,6 +6,7 @@
 //! The newer game may have raised the version of rooms, which the older one then can't read. To every kind it
 //! has added a field, which the older one must carry along.
 
+use std::any::Any;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -332,5 +333,16 @@ impl<R: Root> Frozen for Snapshot<R> {
         root.write_whole(out).map_err(text)?;
         check_whole(witness, "a snapshot", &out[start..]);
         Ok(())
+    }
+
+    fn write_patch(&self, base: &dyn Any, out: &mut Vec<u8>) -> Result<(), String> {
+        let (Self(witness, version, root), start) = (self, out.len());
+        let base: &Self = base.downcast_ref().expect("a node has one game");
+        out.push(*version as u8);
+        root.write_patch(&base.2, out, MAX_STATE_BYTES).map_err(text)?;
+        witness.history().summaries += 1;
+        let mut whole = Vec::new();
+        base.write_whole(&mut whole)?;
+        fold(witness, &whole, &[&out[start..]]).map(drop)
     }
 }

@@ -248,6 +248,7 @@ impl World {
             ("loads", history.loads),
             ("undos", history.undos),
             ("turns that another followed in a group", history.grouped),
+            ("summaries", history.summaries),
             ("patches followed", history.patches_followed),
             ("letters held back", history.backlogged),
             ("inputs left parked", history.parked.len() as u64),

@@ -269,6 +269,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "hung jobs",
         "inputs left parked",
         "interims",
+        "summaries",
         "lasting faults endured",
         "letters held back",
         "mail that waited for credit",

@@ -1,5 +1,6 @@
 //! The game, as the protocol sees it: actors without their types.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -154,9 +155,15 @@ pub trait Instance: Send {
 }
 
 /// A state that another thread can write while its actor goes on.
-pub trait Frozen: Send + Sync {
+pub trait Frozen: Any + Send + Sync {
     /// Appends the whole state, however large it is.
     fn write_whole(&self, out: &mut Vec<u8>) -> Result<(), String>;
+
+    /// Appends the patch from `base`, an earlier state of the same life, even if both are equal. If this
+    /// fails, a move sends the actor's image again.
+    fn write_patch(&self, _base: &dyn Any, _out: &mut Vec<u8>) -> Result<(), String> {
+        Err("this game can't compare frozen states".into())
+    }
 }
 
 /// The client behind a session.

@@ -25,8 +25,9 @@ pub(crate) struct Transfer {
     sent: u32,
     /// `None` until the target takes the offer.
     progress: Option<Progress>,
-    /// For each chunk that it has yet to follow, its bytes of images, and when it was sent.
-    unfollowed: VecDeque<(usize, Instant)>,
+    /// The chunks that it has yet to follow, and their bytes of turns.
+    unfollowed: VecDeque<Chunk>,
+    pub(super) turn_bytes: usize,
     /// The bytes of images in all chunks.
     image_bytes: usize,
     /// When it last followed one.
@@ -35,6 +36,13 @@ pub(crate) struct Transfer {
     longest_load: Duration,
     /// For how many times the usual span the target may be silent.
     pub(crate) patience: u32,
+}
+
+struct Chunk {
+    /// What went out at the node's pace, and what went at once.
+    image_bytes: usize,
+    turn_bytes: usize,
+    sent: Instant,
 }
 
 impl Transfer {
@@ -51,6 +59,7 @@ impl Transfer {
             sent: 0,
             progress: None,
             unfollowed,
+            turn_bytes: 0,
             image_bytes: 0,
             followed_at: now,
             longest_load: Duration::ZERO,
@@ -79,7 +88,8 @@ impl Transfer {
         if followed > known.followed {
             (self.longest_load, self.followed_at) = (self.longest_load(cx), cx.now.instant);
         }
-        self.unfollowed.drain(..(followed - known.followed) as usize);
+        let chunks = self.unfollowed.drain(..(followed - known.followed) as usize);
+        self.turn_bytes -= chunks.map(|it| it.turn_bytes).sum::<usize>();
         (self.progress, self.heard) = (Some(Progress { logged, followed }), cx.now.instant);
     }
 
@@ -93,7 +103,9 @@ impl Transfer {
         if let Some(records) = records {
             self.sent += 1;
             self.image_bytes += image_bytes;
-            self.unfollowed.push_back((image_bytes, cx.now.instant));
+            let turn_bytes = records.len() - image_bytes;
+            self.turn_bytes += turn_bytes;
+            self.unfollowed.push_back(Chunk { image_bytes, turn_bytes, sent: cx.now.instant });
             self.send(cx, ToTarget::Chunk(self.sent, records));
         }
         self.sent
@@ -119,12 +131,12 @@ impl Transfer {
     /// The bytes of images that the target has yet to log.
     pub(crate) fn unlogged_bytes(&self) -> usize {
         let Progress { logged, followed } = self.progress.unwrap_or_default();
-        self.unfollowed.range((logged - followed) as usize..).map(|(bytes, _)| bytes).sum()
+        self.unfollowed.range((logged - followed) as usize..).map(|it| it.image_bytes).sum()
     }
 
     /// How far the target is behind.
     pub(crate) fn lag(&self, cx: &Context) -> Duration {
-        self.unfollowed.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
+        self.unfollowed.front().map_or(Duration::ZERO, |it| cx.now.instant.since(it.sent))
     }
 
     /// How much of that lag the size of one state may explain.
@@ -132,8 +144,8 @@ impl Transfer {
         let loading = self
             .unfollowed
             .front()
-            .filter(|(bytes, _)| *bytes > 0 && self.image_bytes > LARGE_BYTES);
-        let time = loading.map(|(_, sent)| cx.now.instant.since(self.followed_at.max(*sent)));
+            .filter(|it| it.image_bytes > 0 && self.image_bytes > LARGE_BYTES);
+        let time = loading.map(|it| cx.now.instant.since(self.followed_at.max(it.sent)));
         time.unwrap_or_default().max(self.longest_load)
     }
 

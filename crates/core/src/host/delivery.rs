@@ -141,7 +141,7 @@ impl Host {
         let slot = Slot::newborn(actor, snapshot, last_batch);
         self.storage.add_slot(&mut self.actors, id, slot);
         if let Some(copier) = self.shards.of(id).and_then(Shard::copier_mut) {
-            copier.follow(id, &[]);
+            copier.follow(id, &[], &self.setup.tuning.handoff);
         }
     }
 

@@ -268,8 +268,8 @@ impl Shards {
         self.get(actor).is_some_and(|shard| matches!(shard.gate, Gate::Closing))
     }
 
-    /// Whether the actor's image may be replaced or dropped. A move's target follows it entry by
-    /// entry, and would no longer agree with it.
+    /// Whether the actor's shard runs turns and is in no move. Only then may the actor leave memory, which
+    /// the target of a move would not learn.
     pub(super) fn is_at_home(&self, actor: ActorId) -> bool {
         self.get(actor).is_some_and(|shard| shard.takes_turns() && shard.copier.is_none())
     }

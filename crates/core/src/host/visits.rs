@@ -143,6 +143,7 @@ impl Host {
             visit.chores.catch_up = std::mem::take(&mut slot.chores.catch_up);
         }
         self.moves.arrival_mut(id).into_iter().for_each(|it| it.equip(id, slot, &mut visit));
+        self.shards.ask_for_summary(id, &mut visit.chores);
         if visit.needs_image() {
             visit.image = slot.image.contents();
         }
@@ -264,6 +265,7 @@ impl Host {
         }
         self.hold_outputs(cx, log, id, report);
         self.moves.arrival_mut(id).into_iter().for_each(|it| it.note_followed(id));
+        self.serve_rounds(cx, id, report);
         self.storage.take_snapshot(parts!(self, cx, log), &self.setup, id, report);
         self.actors.call_back(cx, log, &self.shards, id);
         self.resends.catch_up(parts!(self, cx, log), id);
@@ -307,13 +309,14 @@ impl Host {
     }
 
     /// Gives up a job whose thread hangs. The actor is restored from its image.
-    pub(crate) fn handle_hung(&mut self, job: JobId, actor: &Address) {
+    pub(crate) fn handle_hung(&mut self, cx: &mut Context, job: JobId, actor: &Address) {
         let id = self.setup.key.id_of(actor);
         if let Some(slot) =
             self.actors.get_mut(id).filter(|it| it.snapshot_job == SnapshotJob::Running(job))
         {
             slot.snapshot_job = SnapshotJob::Failed;
         }
+        self.take_summary(cx, (id, job), None);
         self.give_up(job);
     }
 

@@ -8,8 +8,8 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 
+use super::Host;
 use super::actors::{Slot, State};
-use super::{Host, Shard};
 use crate::actor::Report;
 use crate::api::tuning::log::PIECE_BYTES;
 use crate::api::tuning::turns::LARGE_BYTES;
@@ -154,7 +154,11 @@ impl Host {
 
     pub(super) fn advance_writes(&mut self, cx: &mut Context, log: &mut Log) {
         self.advance_fallbacks(cx, log);
-        while log.has_room_for_bulk()
+        let has_room = |log: &Log, write: &Write| match write.then {
+            Then::Follow(_) => log.has_room_to_follow(),
+            _ => log.has_room_for_bulk(),
+        };
+        while self.writes.queue.front().is_some_and(|first| has_room(log, first))
             && let Some(write) = self.writes.queue.pop_front()
         {
             self.write_piece(cx, log, write);
@@ -178,8 +182,8 @@ impl Host {
         let slot = self.actors.get_mut(id).expect("only an actor that is awake has new entries");
         self.storage.before_entries(id, slot, entries);
         slot.last_batch = log.next_batch();
-        if let Some(copier) = self.shards.of(id).and_then(Shard::copier_mut) {
-            copier.follow(id, entries);
+        if let Some(copier) = self.shards.copier_of(id) {
+            copier.follow(id, entries, &self.setup.tuning.handoff);
         }
         &mut slot.image
     }

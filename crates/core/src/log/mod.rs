@@ -21,6 +21,7 @@ mod reader;
 mod record;
 mod replica;
 pub(crate) mod replication;
+mod rounds;
 mod seating;
 mod writer;
 

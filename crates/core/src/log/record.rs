@@ -103,10 +103,6 @@ impl Pieces {
         self.rest.is_empty()
     }
 
-    pub(crate) fn bytes_left(&self) -> usize {
-        self.rest.len()
-    }
-
     /// Appends the record of the next piece.
     pub(crate) fn write_next(&mut self, out: &mut Vec<u8>) {
         let Self { actor, payload, total, .. } = *self;

@@ -155,6 +155,11 @@ impl Log {
         self.open.len() < VISITS_BATCH_BYTES && self.has_room()
     }
 
+    /// The source of a move goes on writing meanwhile, or its players wait. This node's own visits keep some room.
+    pub(crate) fn has_room_to_follow(&self) -> bool {
+        self.open.len() < VISITS_BATCH_BYTES / 2 && self.has_room()
+    }
+
     pub(crate) fn has_room_for_bulk(&self) -> bool {
         self.open.len() < BULK_BATCH_BYTES && self.has_room()
     }

@@ -167,6 +167,8 @@ pub(crate) struct History {
     pub(crate) patches_followed: u64,
     /// How many turns were not saved before the next ran.
     pub(crate) grouped: u64,
+    /// How many patches were written between two frozen states.
+    pub(crate) summaries: u64,
     /// How many letters were not sent, because their receiver was backlogged.
     pub(crate) backlogged: u64,
 }

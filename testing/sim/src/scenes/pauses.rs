@@ -11,7 +11,13 @@ use crate::game::Deed;
 use crate::world::{Host, Slowness, World};
 
 impl World {
-    fn begin_a_turn_of(&mut self, time: Micros, host: Host, seat: Seat, deed: Deed) -> Verdict {
+    pub(super) fn begin_a_turn_of(
+        &mut self,
+        time: Micros,
+        host: Host,
+        seat: Seat,
+        deed: Deed,
+    ) -> Verdict {
         self.machines[host].next_turn_takes = Some(time);
         self.send_from(seat, deed)?;
         self.until("the turn", |world| world.machines[host].next_turn_takes.is_none())

@@ -11,3 +11,4 @@ pub(super) mod room;
 pub(super) mod runtime_state;
 pub(super) mod saved;
 pub(super) mod state;
+pub(super) mod summary;

@@ -98,7 +98,13 @@ impl Actor {
                 patches.push(part.slice_ref(patch));
                 self.runtime.state_hash = base.after(patch);
             }
-            Entry::Patch(..) => self.state.stop(MISFIT.into()),
+            Entry::Summary { base, patch, runtime } if base == self.runtime.state_hash => {
+                patches.push(part.slice_ref(patch));
+                let holds_ended_state = self.runtime.holds_ended_state;
+                self.runtime = RuntimeState::decode(runtime)?;
+                self.runtime.holds_ended_state = holds_ended_state;
+            }
+            Entry::Patch(..) | Entry::Summary { .. } => self.state.stop(MISFIT.into()),
             Entry::Delta(change) => {
                 let base = &self.state.saved().ok_or(MISFIT)?.whole;
                 let whole = delta::apply(base, change).ok_or(MISFIT)?;

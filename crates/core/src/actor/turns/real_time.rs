@@ -93,9 +93,13 @@ impl Actor {
         state.clone_from(&turns.state);
     }
 
+    pub(in crate::actor) fn has_unsaved_changes(&self) -> bool {
+        self.unsaved.as_ref().is_some_and(|it| it.has_changes)
+    }
+
     /// Whether its instance is gone, with changes that the log lacks.
     pub(in crate::actor) fn has_lost_unsaved_turns(&self) -> bool {
-        self.unsaved.as_ref().is_some_and(|it| it.has_changes) && !self.is_loaded()
+        self.has_unsaved_changes() && !self.is_loaded()
     }
 
     /// Step 1, after a visit in which it ran as a saved actor.

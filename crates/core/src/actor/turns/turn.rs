@@ -169,6 +169,14 @@ pub(crate) enum Entry<'a> {
         #[serde(with = "serde_bytes")]
         part: &'a [u8],
     },
+    /// A [`summary`](crate::actor::image::summary). It fits only the state that has the hash `base`.
+    Summary {
+        base: StateHash,
+        #[serde(with = "serde_bytes")]
+        patch: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        runtime: &'a [u8],
+    },
     /// Only from format 8: a change to the state, as a [`delta`](crate::actor::image::delta).
     #[serde(skip)]
     Delta(&'a [u8]),

@@ -127,6 +127,8 @@ pub(crate) struct Chores {
     pub(crate) snapshot: bool,
     /// Have a real-time actor log all of its turns, even if no turn may run.
     pub(crate) catch_up: bool,
+    /// Encode the runtime state, for a [summary](crate::actor::image::summary).
+    pub(crate) summarize: bool,
 }
 
 #[derive(Default)]
@@ -155,6 +157,8 @@ pub(crate) struct Report {
     pub(crate) snapshot: Option<Snapshot>,
     /// The same if its state is large: the runtime state, and the game's state as yet to be written.
     pub(crate) draft: Option<(Bytes, Draft)>,
+    /// The runtime state after `entries`, if that was wanted for a summary.
+    pub(crate) runtime: Option<Bytes>,
     pub(crate) unreadable: Option<DataError>,
     /// Whether the visit had a remedy to apply.
     pub(crate) was_treated: bool,
@@ -448,6 +452,7 @@ impl Visit {
 
     /// Does the chores that follow all turns.
     fn finish(&self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
+        report.runtime = self.chores.summarize.then(|| actor.encode_runtime_state());
         if self.chores.snapshot
             && actor.has_all_its_turns()
             && let Err(why) = self.take_snapshot(actor, runner, report)

@@ -25,6 +25,12 @@ variable! {
     /// How many bytes of images may be on their way to the target, where they delay other messages
     /// on the link.
     window_bytes: usize = 1 << 20, drawn from 4 << 10 => 1 << 20;
+    /// Once this many bytes of turns have had to wait for the target, a copy goes on in rounds. Fewer are
+    /// followed sooner than a summary of them could be made.
+    most_behind: usize = 4 << 20, drawn from 0 => 4 << 20;
+    /// Entries that are held back are dropped at this many times what their summary may weigh. A target follows
+    /// entries while more come, but can begin with a summary only once it has all of that.
+    entries_per_summary: usize = 4, drawn from 0 => 4;
 }
 
 /// How long a target remembers at least that it renounced a move, in case the source missed the
@@ -41,8 +47,7 @@ pub(crate) const LONGEST_SOURCE_SILENCE: Duration = SOURCE_SIGN_OF_LIFE.saturati
 pub(crate) const TARGET_SIGN_OF_LIFE: Duration = ms(500);
 /// The deadline on each step before the fence: a target that is silent for this long is given up.
 pub(crate) const LONGEST_TARGET_SILENCE: Duration = TARGET_SIGN_OF_LIFE.saturating_mul(4);
-/// If what waits to go out has hardly shrunk in this time, the actors write about as fast as
-/// the link carries, or faster.
+/// The target of a drain may always fall this far behind, before the actors stop for it.
 pub(crate) const CATCH_UP: Duration = secs(4);
 /// A turn that goes on for this long behind the fence has the fence lifted, so that only its own
 /// actor's players wait for it.

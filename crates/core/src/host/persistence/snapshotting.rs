@@ -27,7 +27,7 @@ impl Storage {
         report: &mut Report,
     ) {
         let slot = actors.get_mut(id).expect("it was visited");
-        if !shards.is_at_home(id) {
+        if !shards.runs(id) {
             return report.draft.take().into_iter().for_each(|draft| cx.discard(draft));
         }
         let covered = slot.image.entry_bytes();
@@ -58,7 +58,7 @@ impl Storage {
         let Written { runtime, covered, state, .. } = written;
         slot.snapshot_job = SnapshotJob::None;
         match state {
-            Ok(state) if shards.is_at_home(id) => {
+            Ok(state) if shards.runs(id) => {
                 self.rebase(cx, (id, slot), Snapshot { runtime, state }, covered);
                 self.note_if_idle(parts, id);
             }
