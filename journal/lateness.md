@@ -47,6 +47,14 @@ These are single runs of test builds, on six cores of a machine with a load of o
 | | all | 72 | 43,634 | 0 |
 | 16 nodes at 0.08 cores for 30 s, both at the same time, with generators that lagged by over 2 s | before | 40 | 5,496 | 0 |
 | | all | 36 | 4,206 | 0 |
+| `overload-300` with `--quota 0.25`, both at the same time | before: a drain of 9.4 s, 222 MB | 58 | 1 | 0 |
+| | all: 10.5 s, 233 MB | 65 | 46 | 0 |
+| `starved` with `--quota 0.2`, both at the same time | before: a drain of 16.0 s, 293 MB | 120 | 62 | 0 |
+| | all: 15.2 s, 297 MB | 119 | 398 | 0 |
+
+Two runs **failed** while the machine had a load of 200, and the old code did not run beside them. `starved` then took a quota of only 0.069 cores, missed its drain's deadline, and had 11 clients give up after a minute of silence.
+`failover` had 487 reconnects at the node that had been cut off, whose clients had not got away before it restarted. At a load of 100 it passed, with a worst wait of 23 s.
+Neither `fleet-200` nor 400 idle nodes have run with these changes. The cause of the folder store's threads is from reading the code.
 
 ## Wrong guesses
 
@@ -54,6 +62,7 @@ These are single runs of test builds, on six cores of a machine with a load of o
 
 ## What is left
 
+- **A starved node can still cost a connection,** if it can't write to that for 45 s. It takes a fifth or less of the CPU time that the node needs.
 - **A client that waits pings every 0.7 s,** unless its own node is starved. With waits of 2 s that is three pings for each message. The libraries could double that pause up to the idle one, which is a change of the documented protocol in four places.
 - **After `flowing` a client probes every 0.5 s,** and a door whose packets are late answers that to all its waiting clients.
 - **Writes to links are no cheaper.** With 200 nodes a link carries about 1.5 messages a second each way, so there is nothing to batch, and TCP's acknowledgement is due before the answer. Only fewer hops or fewer links help.
