@@ -39,6 +39,7 @@ use crate::ids::{MoveId, NodeId};
 use crate::lending::Gateway;
 use crate::load::Cargo;
 use crate::peer::door::{DoorMessage, Request};
+use crate::placer;
 use crate::time::Instant;
 
 /// What the doors need to know about drains, this node's and those of others.
@@ -180,7 +181,7 @@ impl Doors {
             return;
         }
         let (ownership, old) = (record.ownership(), self.here.remove(&id));
-        self.planner.sizes.forget(id);
+        self.planner.sizes.follow(record, cx.me.id);
         if let Some(old) = &old {
             self.holds.forget(move_id(old.record.ownership()));
         }
@@ -314,8 +315,14 @@ impl Doors {
             && !self.here.is_empty()
             && (self.lacks_takers
                 || self.departures().any(Departure::is_refused)
+                || (self.departures().all(Departure::is_idle) && self.planner.lacks_room(cx))
                 || (!self.departures().any(Departure::has_released)
                     && planner::offers_in_vain(cx)));
+        self.planner.sizes.pardon_refusers(cx);
+        // A door may be waiting to learn how much room these moves leave.
+        if cx.is_emptying() && self.departures().count() < self.here.len() {
+            self.departures().for_each(|it| placer::ask(cx, it.target));
+        }
         self.planner.tell_the_heirs(cx);
         // A move's target waits for these, and can't be drained meanwhile.
         self.writing.values().for_each(|(write, _)| cx.run_elsewhere_if_cut_off(*write));

@@ -144,8 +144,19 @@ impl Planner {
     }
 
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
-        have_all_failed(cx)
-            .then(|| "every other node has failed to take a door; this node's log says why".into())
+        let why = if self.lacks_room(cx) {
+            "no other node has room for a whole door; add a node or raise limits.connections"
+        } else if have_all_failed(cx) {
+            "every other node has failed to take a door; this node's log says why"
+        } else {
+            return None;
+        };
+        Some(why.into())
+    }
+
+    /// Whether each door that is served here is too large for every other node.
+    pub(super) fn lacks_room(&self, cx: &Context) -> bool {
+        self.sizes.fit_none_of(cx, eligible_nodes(cx).filter(|node| *node != cx.me.id))
     }
 
     fn find_orphans(&mut self, cx: &Context) {
@@ -225,13 +236,16 @@ impl Planner {
             plan.into_iter().partition(|it| it.from == Some(cx.me.id));
         self.choose_by_size(cx, &mut given);
         plan.append(&mut given);
-        let mut takers = takers(cx);
-        if cx.is_cordoned() {
-            placer::keep_the_least_tried(cx, Cargo::Door, &mut takers);
-        }
+        let (takers, mut planned) = (takers(cx), Vec::new());
         let mine = plan.into_iter().filter_map(|Assignment { door, from, to }| {
             let to = match from {
-                Some(from) => self.target(&takers, from, to)?,
+                Some(from) if from == cx.me.id => {
+                    let fits = |node: &NodeId| self.sizes.fits(cx, (door, *node), &planned);
+                    let to = self.target(cx, takers.iter().copied().filter(fits).collect(), to)?;
+                    planned.push((door, to));
+                    to
+                }
+                Some(_) => return None,
                 None => self.claimant(cx, to),
             };
             let last = cx.view.door(door);
@@ -265,9 +279,12 @@ impl Planner {
         }));
     }
 
-    /// The planned node, unless it has just failed. Then a drain takes the next, and evening out
-    /// waits.
-    fn target(&self, takers: &[NodeId], from: NodeId, planned: NodeId) -> Option<NodeId> {
+    /// The planned node, if it is among the `takers`. Otherwise a drain takes the next, and evening out waits.
+    fn target(&self, cx: &Context, mut takers: Vec<NodeId>, planned: NodeId) -> Option<NodeId> {
+        if cx.is_cordoned() {
+            placer::keep_the_least_tried(cx, Cargo::Door, &mut takers);
+        }
+        let from = cx.me.id;
         let next = takers.iter().find(|node| **node >= planned).or(takers.first());
         next.copied().filter(|next| *next == planned || self.eligible.binary_search(&from).is_err())
     }

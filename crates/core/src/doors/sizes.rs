@@ -2,7 +2,7 @@
 //!
 //! The plan evens out only the numbers of doors, because that is all that the directory shows.
 //! Within it, the node that gives doors away chooses which goes where, by its own doors' sizes and
-//! by the connections that the others report.
+//! by the connections that the others report. A door is offered only to a node that has room for it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,14 +10,20 @@ use std::collections::BTreeMap;
 use super::plan::Assignment;
 use crate::api::door::DoorId;
 use crate::api::tuning::doors::NOTABLE_CHANGE;
+use crate::cluster::door_record::DoorRecord;
 use crate::context::Context;
 use crate::ids::NodeId;
+use crate::load::{Cargo, Report};
 use crate::time::Instant;
 
 /// The sizes of the doors that this node serves.
 #[derive(Debug, Default)]
 pub(super) struct Sizes {
     of: BTreeMap<DoorId, u64>,
+    /// Those of the doors that are leaving, each with its target.
+    leaving: BTreeMap<DoorId, (NodeId, u64)>,
+    /// The door that each node last failed to take, and its size then.
+    refused: BTreeMap<NodeId, (DoorId, u64)>,
     /// When they are next counted, and how many connections the node had at the last count.
     count_at: Instant,
     counted: u64,
@@ -39,10 +45,51 @@ impl Sizes {
         self.of.insert(door, size);
     }
 
-    /// The door has come, or is leaving.
-    pub(super) fn forget(&mut self, door: DoorId) {
-        self.of.remove(&door);
+    /// The door has come, is leaving, has left, or is back from a move that failed.
+    pub(super) fn follow(&mut self, record: DoorRecord, me: NodeId) {
+        let DoorRecord { door, owner, source, .. } = record;
+        match (self.of.remove(&door), self.leaving.remove(&door)) {
+            (Some(size), _) if source == Some(me) => _ = self.leaving.insert(door, (owner, size)),
+            (_, Some((target, size))) if owner == me && source.is_none() => {
+                self.of.insert(door, size);
+                self.refused.insert(target, (door, size));
+            }
+            _ => {}
+        }
         self.count_at = Instant::default();
+    }
+
+    fn size(&self, door: DoorId) -> u64 {
+        self.of.get(&door).copied().unwrap_or(0)
+    }
+
+    /// Whether the node has room for the door, beside the doors that are leaving for it or are `planned` to.
+    /// A node that hasn't reported may have.
+    pub(super) fn fits(
+        &self,
+        cx: &Context,
+        (door, node): (DoorId, NodeId),
+        planned: &[(DoorId, NodeId)],
+    ) -> bool {
+        let planned = planned.iter().map(|(door, to)| (*to, self.size(*door)));
+        let coming = self.leaving.values().copied().chain(planned).filter(|it| it.0 == node);
+        self.size(door) <= room_of(cx, node).saturating_sub(coming.map(|it| it.1).sum())
+    }
+
+    /// Whether this node serves doors, and each is too large for all of these nodes.
+    pub(super) fn fit_none_of(&self, cx: &Context, nodes: impl Iterator<Item = NodeId>) -> bool {
+        let most_room = nodes.map(|node| room_of(cx, node)).max();
+        self.of.values().min().zip(most_room).is_some_and(|(size, room)| *size > room)
+    }
+
+    /// A node may have failed to take a door for lack of room, so it gets another try once the door has halved.
+    pub(super) fn pardon_refusers(&mut self, cx: &mut Context) {
+        self.refused.retain(|node, (door, then)| {
+            if self.of.get(door).is_some_and(|size| 2 * size < *then) {
+                cx.peers.pardon(*node, Cargo::Door);
+            }
+            cx.peers.has_failed(*node, Cargo::Door, cx.now.instant)
+        });
     }
 
     fn total(&self) -> u64 {
@@ -52,7 +99,7 @@ impl Sizes {
     /// Deals the doors of a draining node anew among their planned targets: the largest first, and
     /// each to the target that has fewest connections by then.
     pub(super) fn deal(&self, mine: &mut [Assignment], connections: impl Fn(NodeId) -> u64) {
-        let size = |door| self.of.get(&door).copied().unwrap_or(0);
+        let size = |door| self.size(door);
         let mut targets: Vec<_> = mine.iter().map(|it| it.to).collect();
         let mut loads: BTreeMap<_, _> = targets.iter().map(|&it| (it, connections(it))).collect();
         mine.sort_by_key(|it| Reverse(size(it.door)));
@@ -70,6 +117,10 @@ impl Sizes {
         let gap = self.total().saturating_sub(theirs);
         self.of.iter().min_by_key(|(_, size)| gap.abs_diff(2 * **size)).map(|(door, _)| *door)
     }
+}
+
+fn room_of(cx: &Context, node: NodeId) -> u64 {
+    cx.peers.report(node).map_or(u64::MAX, Report::room_for_clients)
 }
 
 #[cfg(test)]

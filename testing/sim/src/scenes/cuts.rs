@@ -404,6 +404,31 @@ fn clients_hand_over_if_no_node_takes_their_door() {
     });
 }
 
+/// The others have room for all its clients, but none has room for the whole door.
+#[test]
+fn a_door_that_fits_nowhere_holds_up_no_drain() {
+    let adjust = |plan: &mut Plan| {
+        with_doors(plan);
+        plan.config.max_connections = 50;
+    };
+    tell_with(adjust, |world| {
+        world.place(SAVED, 0)?;
+        (0..175).try_for_each(|_| world.sit(SAVED).map(drop))?;
+        world.run_for(SECOND)?;
+        let clients = (0..5).map(|host| Ok((world.status(host)?.connections, host)));
+        let (_, fullest) =
+            clients.collect::<Result<Vec<_>, Violation>>()?.into_iter().max().unwrap();
+        // In a plan without faults, a reconnect fails the story.
+        world.plan.faults.clear();
+        (0..5).for_each(|host| world.crowd(host));
+        world.order_drain(fullest, Command::Drain);
+        world.until_safe(fullest, 5 * SECOND)?;
+        world.take_sockets_again();
+        world.plan.faults.push(Fault::Crash);
+        Ok(())
+    });
+}
+
 #[test]
 fn sockets_move_though_every_node_has_failed_once_to_take_a_door() {
     tell_with(with_doors, |world| {
