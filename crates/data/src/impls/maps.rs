@@ -2,6 +2,7 @@
 //!
 //! The order of a hashed collection is no part of its value, just as `==` ignores it.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, Hash};
 
@@ -67,26 +68,6 @@ macro_rules! map_methods {
             })
         }
 
-        fn follow(&mut self, new: &Self) {
-            // While the keys haven't changed, a clone has them in the same order.
-            let pairs = self.iter_mut().zip(new).take_while(|(old, new)| old.0 == new.0);
-            let done = pairs.fold(0, |done, (old, new)| {
-                old.1.follow(new.1);
-                done + 1
-            });
-            if done < new.len() {
-                for (key, value) in new.iter().skip(done) {
-                    match self.get_mut(key) {
-                        Some(old) => old.follow(value),
-                        None => _ = self.insert(key.clone(), value.clone()),
-                    }
-                }
-            }
-            if self.len() > new.len() {
-                self.retain(|key, _| new.contains_key(key));
-            }
-        }
-
         fn std_elements(&self) -> usize {
             self.values().map(|it| 1 + it.std_elements()).sum()
         }
@@ -103,6 +84,25 @@ impl<K: Key, V: Data> Data for BTreeMap<K, V> {
 
     fn diff(&self, old: &Self, to: &mut Writer) -> Result {
         to.members(|to| pair_by_key(self.iter(), old.iter(), |key, new, old| to.row(key, new, old)))
+    }
+
+    fn follow(&mut self, new: &Self) {
+        let (mut news, mut added, mut gone) = (new.iter().peekable(), Vec::new(), Vec::new());
+        for (key, old) in self.iter_mut() {
+            loop {
+                match news.peek().map(|(next, value)| (key.cmp(next), value)) {
+                    Some((Ordering::Equal, value)) => {
+                        old.follow(value);
+                        news.next();
+                        break;
+                    }
+                    Some((Ordering::Greater, _)) => added.extend(news.next()),
+                    _ => break gone.push(key.clone()),
+                }
+            }
+        }
+        gone.iter().for_each(|key| _ = self.remove(key));
+        self.extend(added.into_iter().chain(news).map(|(key, value)| (key.clone(), value.clone())));
     }
 }
 
@@ -125,6 +125,26 @@ impl<K: Key + Hash, V: Data, S: BuildHasher + Default + Clone + Send + Sync + 's
             let mut gone = old.iter().filter(|it| !self.contains_key(it.0)).take(old.len() - kept);
             gone.try_for_each(|(key, old)| to.row(key, None, Some(old)))
         })
+    }
+
+    fn follow(&mut self, new: &Self) {
+        // While the keys haven't changed, a clone has them in the same order.
+        let pairs = self.iter_mut().zip(new).take_while(|(old, new)| old.0 == new.0);
+        let done = pairs.fold(0, |done, (old, new)| {
+            old.1.follow(new.1);
+            done + 1
+        });
+        if done < new.len() {
+            for (key, value) in new.iter().skip(done) {
+                match self.get_mut(key) {
+                    Some(old) => old.follow(value),
+                    None => _ = self.insert(key.clone(), value.clone()),
+                }
+            }
+        }
+        if self.len() > new.len() {
+            self.retain(|key, _| new.contains_key(key));
+        }
     }
 }
 
@@ -149,6 +169,15 @@ macro_rules! set_methods {
         }
 
         edit_set!();
+
+        fn follow(&mut self, new: &Self) {
+            if self != new {
+                let gone = Vec::from_iter(self.difference(new).cloned());
+                gone.iter().for_each(|key| _ = self.remove(key));
+                let added = new.difference(self).take(new.len() - self.len());
+                self.extend(Vec::from_iter(added.cloned()));
+            }
+        }
 
         fn std_elements(&self) -> usize {
             self.len()

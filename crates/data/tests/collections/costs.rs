@@ -122,6 +122,48 @@ fn a_turn_on_a_set_or_a_blob_logs_what_it_changes() {
 }
 
 #[test]
+fn a_sorted_map_follows_a_change_of_its_keys_in_one_pass() {
+    /// Counts how often it is cloned or ordered.
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Id(Row);
+    impl Ord for Id {
+        fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+            self.0.clone().0.cmp(&other.0.0)
+        }
+    }
+    impl PartialOrd for Id {
+        fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+    impl PartialEq for Id {
+        fn eq(&self, other: &Self) -> bool {
+            self.0.0 == other.0.0
+        }
+    }
+    impl Eq for Id {}
+    impl Data for Id {
+        fn format(shape: &mut Builder) -> Format {
+            shape.of::<u32>()
+        }
+
+        fn same(&self, other: &Self) -> bool {
+            self == other
+        }
+    }
+    impl decant_data::Key for Id {}
+
+    let map = |keys: [u32; 2]| {
+        std::collections::BTreeMap::from_iter((10..10_000).chain(keys).map(|it| (Id(Row(it)), it)))
+    };
+    let (mut shadow, live) = (map([1, 20_000]), map([2, 30_000]));
+    TOUCHES.set(0);
+    shadow.follow(&live);
+    assert!(TOUCHES.get() < 11_000, "{} keys were touched", TOUCHES.get());
+    assert!(shadow.same(&live));
+}
+
+#[test]
 fn the_neighbours_of_a_changed_row_cost_nothing_if_they_are_shared() {
     let part =
         || (Shared::new(Vec::from_iter((0..2000).map(Row))), List::from_iter((0..2000).map(Row)));
