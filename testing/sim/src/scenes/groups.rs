@@ -1,4 +1,4 @@
-//! Messages that wait together are saved together, and still each succeeds or fails by itself.
+//! Inputs that wait together are saved together, and still each succeeds or fails by itself.
 
 use super::handoff::quick_game;
 use super::stage::{KEEPER, Seat, tell_with};
@@ -51,5 +51,24 @@ fn only_the_faulty_turns_of_a_group_fail() {
         let undos = world.history().undos;
         ensure!(undos <= 40, Progress, "six faulty turns caused {undos} undos");
         world.run_for(SECOND)
+    });
+}
+
+#[test]
+fn joins_and_leaves_that_wait_together_share_a_save() {
+    tell_with(quick_game, |world| {
+        let seat = world.sit_where_saves_are_slow()?;
+        let before = world.history().commits;
+        let sit = |_| {
+            let player = world.add_player(false);
+            world.try_to_sit(player, KEEPER)
+        };
+        let seats = (0..100).map(sit).collect::<Result<Vec<_>, _>>()?;
+        world.run_for(2 * SECOND)?;
+        seats.into_iter().try_for_each(|seat| world.stand_up(seat))?;
+        world.run_for(2 * SECOND)?;
+        let commits = world.history().commits - before;
+        ensure!(commits <= 60, Progress, "100 joins and 100 leaves were saved {commits} times");
+        world.ask(seat, Deed::Nothing)
     });
 }

@@ -63,7 +63,7 @@ pub(in crate::actor) fn payer_of(
 /// Only the sessions that listen count, since anybody can leave closed ones behind.
 pub(in crate::actor) fn deliveries_of(outputs: &[Output], sessions: &Sessions) -> usize {
     let mut listeners = None;
-    let count = || sessions.all.values().filter(|it| it.is_listening()).count();
+    let count = || sessions.all.current().values().filter(|it| it.is_listening()).count();
     let each = outputs.iter().map(|output| match output {
         Output::Broadcast(_) | Output::Newest { session: None, .. } => {
             *listeners.get_or_insert_with(count)

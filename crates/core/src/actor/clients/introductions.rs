@@ -121,12 +121,12 @@ impl Sessions {
     }
 
     pub(in crate::actor) fn owe_introductions(&self) -> bool {
-        self.all.iter().any(|(id, it)| it.introduction(*id).is_some())
+        self.all.current().iter().any(|(id, it)| it.introduction(*id).is_some())
     }
 
     /// Whoever has waited longest goes first, since a match may have few seats.
     pub(in crate::actor) fn line_up_introductions(&mut self) {
-        let owed = self.all.iter().filter(|(id, it)| it.introduction(**id).is_some());
+        let owed = self.all.current().iter().filter(|(id, it)| it.introduction(**id).is_some());
         self.to_introduce = owed.map(|(id, _)| *id).collect();
         self.to_introduce.make_contiguous().sort_by_key(|id| self.all[id].ran_at);
     }
@@ -170,7 +170,7 @@ pub(in crate::actor) fn admit_before_the_end(
 ) -> Vec<Output> {
     let (address, node) = (&runtime.address, &*run.runner.setup.node);
     let is_creator = |id| matches!(*input, Input::Send { session, .. } if session == id);
-    let early = runtime.sessions.all.iter().filter(|(id, it)| {
+    let early = runtime.sessions.all.current().iter().filter(|(id, it)| {
         it.is_early() || (!runtime.started && it.is_open() && !is_creator(**id))
     });
     let admitted = early.filter(|(id, it)| {

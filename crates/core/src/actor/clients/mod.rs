@@ -12,5 +12,6 @@ pub(super) mod rights;
 pub(super) mod sending;
 pub(super) mod session;
 pub(super) mod sessions;
+mod table;
 pub(super) mod unread;
 pub(super) mod views;

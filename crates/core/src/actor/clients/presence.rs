@@ -83,13 +83,13 @@ impl Session {
 impl Sessions {
     /// The open sessions that don't count as away.
     pub(in crate::actor) fn not_away(&self) -> impl Iterator<Item = &Session> {
-        self.all.values().map(Box::as_ref).filter(|it| it.is_open() && !it.is_away())
+        self.all.current().values().map(Box::as_ref).filter(|it| it.is_open() && !it.is_away())
     }
 
     /// Marks those as deserted whose holders are gone without a crash. Returns whether there are new ones.
     pub(in crate::actor) fn note_desertions(&mut self, setup: &Setup, knows_holders: bool) -> bool {
         let mut has_found = false;
-        for session in self.all.values_mut().filter(|it| it.is_open() && !it.is_away()) {
+        for (_, session) in self.all.current_mut().filter(|(_, it)| it.is_open() && !it.is_away()) {
             let has_crashed = setup.crashed.contains(&session.holder.node);
             if session.is_holder_gone(setup, knows_holders) && !has_crashed {
                 has_found |= !std::mem::replace(&mut session.is_deserted, true);
@@ -106,7 +106,8 @@ impl Sessions {
         watches_presence: bool,
     ) -> Vec<Input> {
         let mut inputs = Vec::new();
-        for (&id, session) in self.all.iter_mut().filter(|(_, it)| it.is_open() && !it.is_away()) {
+        for (&id, session) in self.all.current_mut().filter(|(_, it)| it.is_open() && !it.is_away())
+        {
             let is_lost = session.is_deserted || session.is_holder_gone(setup, knows_holders);
             let may_turn_up =
                 inquiry.awaits_holders || (session.is_deserted && inquiry.awaits_members);
@@ -124,7 +125,7 @@ impl Sessions {
     /// Counts one more sweep for the sessions that are away. Returns whether there are any.
     pub(in crate::actor) fn age_absent(&mut self, sweep_ms: u16) -> bool {
         let mut has_any = false;
-        for session in self.all.values_mut() {
+        for (_, session) in self.all.current_mut() {
             if let Attendance::Away(ms) = &mut session.attendance {
                 (*ms, has_any) = (*ms + u64::from(sweep_ms), true);
             }

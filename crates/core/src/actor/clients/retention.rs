@@ -264,23 +264,23 @@ impl Sessions {
         setup: &Setup,
         report: &mut Report,
     ) {
-        let sessions = match only {
-            Some(id) => self.all.range_mut(id..=id),
-            None => self.all.range_mut(..),
-        };
-        for (_, session) in sessions {
+        let call = |session: &mut Session| {
             if let Some(ask) = session.held_back_ask
                 && !must_wait(session, ask, &self.feed, (setup, report))
             {
                 session.held_back_ask = None;
                 session.tell(&self.feed, News::Reattach, &mut report.outputs);
             }
+        };
+        match only {
+            Some(id) => self.all.get_mut(&id).into_iter().for_each(call),
+            None => self.all.values_mut().for_each(call),
         }
     }
 
     /// The shares of the sessions that are beyond their allowance, and whose holders have had the time to attach.
     fn shares(&mut self, setup: &Setup) -> Vec<Share> {
-        let known = self.all.iter_mut().filter(|(_, it)| !it.awaits_holder());
+        let known = self.all.current_mut().filter(|(_, it)| !it.awaits_holder());
         let allowance = setup.tuning.credit.session_allowance_bytes;
         let shares = known.filter_map(|(&session, it)| {
             let answered = it.unread.answer_bytes();

@@ -151,6 +151,11 @@ impl Session {
         if let Acquaintance::Closed(why) = &self.acquaintance { Some(why) } else { None }
     }
 
+    /// Whether it is closed, and nothing is kept for its client. That lasts, since a closed session gets nothing more.
+    pub(in crate::actor) fn has_departed(&self) -> bool {
+        !self.is_open() && self.deferred == 0 && self.unread.is_over()
+    }
+
     /// Whether it is closed, and its client may yet come for the last deliveries and the reason.
     pub(in crate::actor) fn is_last_news_owed(&self) -> bool {
         self.closed().is_some_and(|why| !matches!(why.code, Code::Left | Code::Expired))

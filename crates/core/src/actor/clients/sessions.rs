@@ -10,6 +10,7 @@ use super::presence::Attendance;
 use super::retention::Meter;
 use super::rights::revoked;
 use super::session::{Contact, Session};
+use super::table::SessionTable;
 use crate::actor::Setup;
 use crate::actor::image::runtime_state::Sink;
 use crate::actor::turns::turn::Input;
@@ -23,7 +24,7 @@ use crate::mail::{Dispatch, News, Outgoing, Receipt, delivery_weight, message_we
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(in crate::actor) struct Sessions {
     pub(in crate::actor) feed: Feed,
-    pub(in crate::actor) all: BTreeMap<SessionId, Box<Session>>,
+    pub(in crate::actor) all: SessionTable,
     #[serde(skip)]
     pub(in crate::actor) meter: Meter,
     /// The sessions whose [introductions](super::introductions) run before all other turns.
@@ -33,7 +34,7 @@ pub(in crate::actor) struct Sessions {
 
 impl Sessions {
     pub(in crate::actor) fn get(&self, id: SessionId) -> Option<&Session> {
-        self.all.get(&id).map(Box::as_ref)
+        self.all.get(&id)
     }
 
     pub(in crate::actor) fn with(
@@ -74,24 +75,24 @@ impl Sessions {
     }
 
     pub(in crate::actor) fn any_open(&self) -> bool {
-        self.all.values().any(|session| session.is_open())
+        self.all.current().values().any(|session| session.is_open())
     }
 
     /// [Fetches](crate::cache) all that [`any_open`](Self::any_open) usually needs.
     pub(in crate::actor) fn prefetch_first(&self) {
-        self.all.values().take(1).for_each(|session| prefetch(&**session));
+        self.all.current().values().take(1).for_each(|session| prefetch(&**session));
     }
 
-    /// The subject of each open session of a player. Whoever holds an old token must not use up the
-    /// sessions of a good one.
+    /// The subject of each open session of a player.
     fn players(&self) -> impl Iterator<Item = &str> {
-        let open = self.all.values().filter(|it| it.is_open() && !it.rights.has_expired_token);
-        open.filter(|it| !it.client.backend).map(|it| it.client.subject.as_str())
+        let counted = self.all.current().values().filter(|it| counts_for_a_player(it));
+        counted.map(|it| it.client.subject.as_str())
     }
 
     /// Whether a player has `most` of those or more.
     pub(in crate::actor) fn are_crowded_by(&self, subject: &str, most: usize) -> bool {
-        self.all.len() >= most && self.players().filter(|it| *it == subject).count() >= most
+        self.all.current().len() >= most
+            && self.all.of_subject(subject).filter(|it| counts_for_a_player(it)).count() >= most
     }
 
     pub(in crate::actor) fn deliver(
@@ -135,16 +136,18 @@ impl Sessions {
         let weight = message_weight(&message);
         self.meter.turnover += weight;
         if let Some(key) = &key {
-            let is_needed = |at| self.all.values().any(|it| it.unread.ends_with_unread(at));
+            let is_needed =
+                |at| self.all.current().values().any(|it| it.unread.ends_with_unread(at));
             self.feed.spare_if((&message.name, key), is_needed);
         }
-        let is_in_a_round = |at| self.all.values().any(|it| it.unread.round().contains(&at));
+        let is_in_a_round =
+            |at| self.all.current().values().any(|it| it.unread.round().contains(&at));
         if !sink.is_live {
             return self.feed.push(key, message, is_in_a_round);
         }
         self.feed.push(key, message.clone(), is_in_a_round);
         let mut by_holder = BTreeMap::<NodeId, Vec<Receipt>>::new();
-        for session in self.all.values_mut().filter(|it| it.is_listening()) {
+        for (_, session) in self.all.current_mut().filter(|(_, it)| it.is_listening()) {
             if session.spend(&self.feed, weight, sink.out) {
                 by_holder.entry(session.holder.node).or_default().push(session.receipt(&self.feed));
             }
@@ -169,14 +172,14 @@ impl Sessions {
 
     /// Forgets the broadcasts that every session has.
     pub(in crate::actor) fn trim_feed(&mut self) {
-        let needed = self.all.values().map(|session| session.unread.needs(&self.feed)).min();
+        let needed = self.all.current().values().map(|it| it.unread.needs(&self.feed)).min();
         self.feed.trim(needed.unwrap_or(u64::MAX));
     }
 
     /// Fits what only [rounds](super::newest) need into this `room`, and returns its weight.
     pub(in crate::actor) fn trim_owed(&mut self, room: usize) -> usize {
         let (mut own, mut rounds) = (0, Vec::new());
-        for unread in self.all.values_mut().map(|it| &mut it.unread) {
+        for unread in self.all.current_mut().map(|(_, it)| &mut it.unread) {
             if own + unread.owed_bytes() > room {
                 unread.end_round();
             }
@@ -211,7 +214,11 @@ impl Sessions {
         out: &mut Vec<Outgoing>,
     ) -> Vec<Input> {
         let (patience, mut inputs) = (setup.ms_of(setup.sweeps_to_expire), Vec::new());
-        self.all.values().take(PREFETCHED_EVENTS).for_each(|session| prefetch(&**session));
+        self.all
+            .current()
+            .values()
+            .take(PREFETCHED_EVENTS)
+            .for_each(|session| prefetch(&**session));
         self.all.retain(|&id, session| {
             session.silent_ms += setup.ms_of(1);
             let owes = session.unread.answer_bytes() > setup.tuning.credit.session_allowance_bytes;
@@ -248,6 +255,11 @@ impl Sessions {
         }
         inputs
     }
+}
+
+/// Whoever holds an old token must not use up the sessions of a good one.
+fn counts_for_a_player(session: &Session) -> bool {
+    session.is_open() && !session.rights.has_expired_token && !session.client.backend
 }
 
 pub(crate) fn expired() -> Failure {

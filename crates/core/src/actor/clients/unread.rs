@@ -123,6 +123,12 @@ impl Unread {
         self.until.is_none()
     }
 
+    /// Whether it has nothing of its own, and its part of the feed has ended and is read.
+    pub(in crate::actor) fn is_over(&self) -> bool {
+        self.own_bytes() + self.owed_bytes() == 0
+            && self.until.is_some_and(|until| self.read.cursor >= until)
+    }
+
     pub(in crate::actor) fn unsubscribe(&mut self, feed: &Feed) {
         self.until = Some(self.feed_end(feed));
     }

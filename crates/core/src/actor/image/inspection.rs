@@ -76,7 +76,7 @@ pub(crate) fn inspect(
         caveat: caveat.or(runtime.is_deleted_for_good.then(|| "it is deleted for good".into())),
         state_bytes: saved.len(),
         saved,
-        sessions: runtime.sessions.all.values().filter(|it| it.is_open()).count(),
+        sessions: runtime.sessions.all.current().values().filter(|it| it.is_open()).count(),
         timers: runtime.timers.len(),
         effects: runtime.effects.len(),
         parked: show_parked(&copy),

@@ -71,7 +71,7 @@ impl Actor {
         }
         encode_into(&mut run.report.entries, &Entry::Resumed(run.time));
         self.runtime.resume(run.time);
-        for &session in self.runtime.sessions.all.keys() {
+        for (&session, _) in self.runtime.sessions.all.iter() {
             self.mailbox.put_back(Input::Leave { session, why: went_back() });
         }
     }

@@ -200,7 +200,7 @@ impl RuntimeState {
             self.watches_presence = setup.game.watches_presence(&self.address);
             self.is_real_time = setup.game.is_real_time(&self.address);
             let Sessions { all, feed, .. } = &mut self.sessions;
-            all.values_mut().for_each(|session| session.await_holder(feed));
+            all.current_mut().for_each(|(_, session)| session.await_holder(feed));
             self.sessions.line_up_introductions();
             self.letters.doubt_all();
         }
@@ -338,6 +338,7 @@ impl RuntimeState {
             Input::Leave { session, ref why } => {
                 sessions.abandon(session, why.clone(), out);
                 self.forget_asks_of(session);
+                self.sessions.all.settle(session);
             }
             Input::Away(session) => sessions.with(session, |it, feed| {
                 it.set_attendance(Attendance::Away(0));

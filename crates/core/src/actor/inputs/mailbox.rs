@@ -531,7 +531,8 @@ impl Actor {
         }
         if let Some(id) = self.runtime.sessions.next_to_introduce(|id| !self.mailbox.postpones(id))
         {
-            return Some(Input::Introduce(id)).filter(|input| group.takes(input));
+            return Some(Input::Introduce(id))
+                .filter(|input| group.takes(input, &self.runtime.sessions));
         }
         let retry = self.runtime.parking.next_to_try(self.runtime.life);
         // A letter that may run now isn't given up before it has been tried.
@@ -547,7 +548,7 @@ impl Actor {
                 1 => retry.map(Input::Retry).or_else(|| mailbox.next_from_within()),
                 _ => mailbox.next_from_clients(),
             })?;
-            if !group.takes(&input) {
+            if !group.takes(&input, &self.runtime.sessions) {
                 mailbox.put_back(input);
                 return None;
             }

@@ -1,4 +1,4 @@
-//! Messages that wait together run as a *group*, whose changes to the state make one patch.
+//! Messages, joins, leaves and news of presence that wait together run as a *group*, whose changes to the state make one patch.
 //!
 //! To find a patch costs by the size of the state's standard collections, and by the parts of its other
 //! collections that were copied. So the further an actor falls behind, the less each of its turns costs.
@@ -15,8 +15,10 @@ use std::time::Duration;
 use super::run::{Ran, Run};
 use super::turn::{Input, TurnRecord};
 use crate::actor::Actor;
+use crate::actor::clients::sessions::Sessions;
 use crate::actor::image::runtime_state::RuntimeState;
 use crate::actor::image::state::Culprit;
+use crate::api::access::SubjectId;
 use crate::api::game::Output;
 use crate::api::tuning::credit::{BOOKKEEPING_BYTES, DELIVERIES_PER_VISIT};
 use crate::api::tuning::mail::OVERHEAD_BYTES;
@@ -61,6 +63,8 @@ impl Grouping {
 #[derive(Default)]
 pub(in crate::actor) struct Group {
     turns: Vec<TurnRecord>,
+    /// The sessions whose join, leave or news of presence is among them, with their subjects.
+    changed: Vec<(SessionId, SubjectId)>,
     /// Whether the last of them has failed after it may have changed the state.
     needs_undo: bool,
     /// About what their outputs weigh, and those among them that the actor will keep.
@@ -69,9 +73,21 @@ pub(in crate::actor) struct Group {
 }
 
 impl Group {
-    /// Whether this input may run before the group is logged.
-    pub(in crate::actor) fn takes(&self, input: &Input) -> bool {
-        self.turns.is_empty() || is_message(input)
+    /// Whether this input may run before the group is logged. The sessions don't show the group's joins, leaves
+    /// and news yet, so nothing may run that depends on one of those.
+    pub(in crate::actor) fn takes(&self, input: &Input, sessions: &Sessions) -> bool {
+        let is_unchanged = |id| self.changed.iter().all(|it| it.0 != id);
+        match *input {
+            _ if self.turns.is_empty() => true,
+            // A repeated join is an attach, and a new one is refused if its subject has too many sessions.
+            Input::Join { session, ref client, .. } => {
+                let subject = SubjectId::of(&client.subject);
+                sessions.get(session).is_none() && self.changed.iter().all(|it| it.1 != subject)
+            }
+            Input::Send { session, .. } => is_unchanged(session),
+            Input::Letter(_) => true,
+            _ => session_changed_by(input).is_some_and(is_unchanged),
+        }
     }
 
     /// The number of a session's last message among the turns.
@@ -82,7 +98,14 @@ impl Group {
         })
     }
 
-    fn add(&mut self, Ran { turn, needs_undo }: Ran) {
+    fn add(&mut self, Ran { turn, needs_undo }: Ran, sessions: &Sessions) {
+        if let Some(id) = session_changed_by(&turn.input) {
+            let client = match &turn.input {
+                Input::Join { client, .. } => Some(client),
+                _ => sessions.get(id).map(|it| &it.client),
+            };
+            self.changed.extend(client.map(|it| (id, SubjectId::of(&it.subject))));
+        }
         let answer = turn.result.as_ref().ok().and_then(|it| it.answer.as_ref());
         // The answer to a letter takes its `then` along.
         let answer = answer.map(|body| match &turn.input {
@@ -113,8 +136,19 @@ impl Group {
     }
 }
 
-fn is_message(input: &Input) -> bool {
-    matches!(input, Input::Send { .. } | Input::Letter(_))
+fn session_changed_by(input: &Input) -> Option<SessionId> {
+    match *input {
+        Input::Join { session, .. }
+        | Input::Leave { session, .. }
+        | Input::Away(session)
+        | Input::Doubt(session)
+        | Input::Back(session) => Some(session),
+        _ => None,
+    }
+}
+
+fn may_be_followed(input: &Input) -> bool {
+    matches!(input, Input::Send { .. } | Input::Letter(_)) || session_changed_by(input).is_some()
 }
 
 impl Actor {
@@ -124,7 +158,9 @@ impl Actor {
         let until =
             until.min(run.lap_began + self.grouping.least_time.max(2 * self.grouping.save_time));
         while let Some(input) = next.take() {
-            self.run_turn(run, input).into_iter().for_each(|ran| group.add(ran));
+            if let Some(ran) = self.run_turn(run, input) {
+                group.add(ran, &self.runtime.sessions);
+            }
             if self.may_go_on(run, &group) && run.lap() < until {
                 next = self.next_input(run, &group);
             }
@@ -178,7 +214,7 @@ impl Actor {
             for_letters.min(run.terms.room_to_linger.saturating_sub(runtime.lingering_bytes()))
         };
         runtime.started
-            && is_message(&last.input)
+            && may_be_followed(&last.input)
             && last.ran_handler()
             && !last.outputs().iter().any(closes)
             && !mailbox.sheds()
@@ -236,5 +272,53 @@ impl Actor {
         }
         runtime.state_hash = hash;
         if group.needs_undo { Err(count - 1) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_wire::{Binding, Message};
+
+    use super::*;
+    use crate::actor::clients::session::{Holder, Session};
+    use crate::actor::clients::sessions::expired;
+    use crate::api::game::Client;
+    use crate::ids::NodeId;
+    use crate::mail::{Attempt, Epoch};
+    use crate::time::WallTime;
+
+    #[test]
+    fn a_group_takes_no_input_that_depends_on_a_join_or_a_leave_in_it() {
+        let holder = Holder { node: NodeId(1), epoch: Epoch { connection: 1, hops: 0 } };
+        let client = |subject: &str| Client { subject: subject.into(), ..Client::default() };
+        let (mut sessions, id) = (Sessions::default(), |subject| SessionId::of(subject, "phone"));
+        for subject in ["ann", "bob"] {
+            let who = (client(subject), Default::default());
+            let session = Session::new(id(subject), who, Binding(1), holder, &sessions.feed);
+            sessions.all.insert(id(subject), Box::new(session));
+        }
+        let join = |subject, device| Input::Join {
+            session: SessionId::of(subject, device),
+            client: client(subject),
+            key: Default::default(),
+            holder,
+            attempt: Attempt { connection: 1, time: WallTime(0) },
+        };
+        let leave = |subject| Input::Leave { session: id(subject), why: expired() };
+        let send = |subject| {
+            let message = Message { name: "hi".into(), body: Default::default() };
+            Input::Send { session: id(subject), seq: 1, ask: true, message, stamp: <_>::default() }
+        };
+        let mut group = Group::default();
+        for input in [leave("ann"), join("eve", "phone")] {
+            let turn = TurnRecord { time: WallTime(0), seed: 0, input, result: Ok(<_>::default()) };
+            group.add(Ran { turn, needs_undo: false }, &sessions);
+        }
+        let takes = |input: &Input| group.takes(input, &sessions);
+        let away = |subject| Input::Away(id(subject));
+        assert!([send("bob"), leave("bob"), away("bob"), join("bob", "pad")].iter().all(takes));
+        assert!(![send("ann"), leave("ann"), away("ann"), join("ann", "pad")].iter().any(takes));
+        assert!(![leave("eve"), join("eve", "phone"), join("eve", "pad")].iter().any(takes));
+        assert!(!takes(&join("bob", "phone")), "a repeated join would change its session at once");
     }
 }

@@ -31,7 +31,7 @@ impl RuntimeState {
     }
 
     fn has_no_client_but(&self, player: &str) -> bool {
-        let mut open = self.sessions.all.values().filter(|it| it.is_open());
+        let mut open = self.sessions.all.current().values().filter(|it| it.is_open());
         open.all(|it| !it.client.backend && it.client.subject == player)
     }
 
