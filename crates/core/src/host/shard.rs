@@ -57,6 +57,10 @@ impl Queue {
         }
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.envelopes.len()
+    }
+
     pub(super) fn envelopes(&self) -> &[Envelope] {
         &self.envelopes
     }

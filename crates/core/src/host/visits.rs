@@ -12,7 +12,7 @@ use crate::actor::{Chores, Interim, Report, Terms, Visit};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
 use crate::api::operator::Notice;
-use crate::api::tuning::turns::{LARGE_BYTES, SLICE, START_WITHIN};
+use crate::api::tuning::turns::{LARGE_BYTES, START_WITHIN};
 use crate::api::warning::Warning;
 use crate::api::work::{Caller, JobId, Lane};
 use crate::context::Context;
@@ -89,6 +89,7 @@ impl Host {
         let sweeps_slept = self.actors.agenda.take_sweeps_slept(id);
         let slot = self.actors.enter(id, State::Visited);
         slot.audience = Default::default();
+        slot.usage.senders = slot.waiting_senders();
         let mut visit = Box::new(Visit {
             setup: Some(self.setup.clone()),
             now: cx.now,
@@ -117,11 +118,7 @@ impl Host {
                 players: self.rates.restrained.clone(),
             },
             lease: shard.map(|shard| (shard.record().generation, deadline)),
-            slice: if lane == Lane::Quick {
-                SLICE
-            } else {
-                slot.usage.long_slice(self.scheduler.leaves_a_worker(cx, lane))
-            },
+            slice: self.scheduler.slice(cx, &slot.usage, lane),
             // Lists leave a tombstone out until it is back, so nobody may learn sooner that it has started.
             interim_bytes: if slot.is_tombstone { 0 } else { self.scheduler.interim_bytes(lane) },
             inquiry: Default::default(),
@@ -188,7 +185,7 @@ impl Host {
         job: JobId,
         mut report: Box<Report>,
     ) {
-        let Some(Running { actor: id, lane, .. }) = self.scheduler.end(job) else {
+        let Some(running @ Running { actor: id, lane, .. }) = self.scheduler.end(job) else {
             return cx.discard_with(move |worker| {
                 report.actor.iter_mut().for_each(|actor| actor.free(worker));
                 drop(report);
@@ -218,7 +215,7 @@ impl Host {
         if slot.unsaved.is_some() {
             cx.note_real_time();
         }
-        self.scheduler.charge(&mut slot.usage, lane);
+        self.scheduler.charge(&mut slot.usage, running);
         self.storage.note_use(cx, slot, &report);
         self.log_part(cx, log, id, Part::Report(report));
     }

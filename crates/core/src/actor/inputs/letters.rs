@@ -107,6 +107,10 @@ impl Letters {
         self.inlets.len() + self.outlets.len()
     }
 
+    pub(in crate::actor) fn inlet_count(&self) -> usize {
+        self.inlets.len()
+    }
+
     pub(in crate::actor) fn has_outlets(&self) -> bool {
         !self.outlets.is_empty()
     }

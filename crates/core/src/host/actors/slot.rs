@@ -175,6 +175,13 @@ impl Slot {
         self.has_work() || self.is_awaited() || self.remedy.is_some()
     }
 
+    /// The most clients and other actors that can be waiting for its turns.
+    pub(in crate::host) fn waiting_senders(&self) -> u32 {
+        let inputs = self.usage.left_waiting as usize + self.mail.len();
+        let actor = self.actor.as_ref().filter(|_| inputs > 1);
+        actor.map_or(1, |actor| actor.senders().min(inputs) as u32)
+    }
+
     /// Whether a visit would have anything to do, timers aside.
     pub(in crate::host) fn has_work(&self) -> bool {
         let of_actor = |actor: &Actor| actor.halt().is_none() && actor.waiting() > 0;

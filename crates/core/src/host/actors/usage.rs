@@ -8,6 +8,7 @@ use crate::api::tuning::turns::{
     LONG_SLICE, LONGEST_SLICE, SLICE, SLOW_TURN, SLOW_VISITS_TO_STOP, VISITS_TO_FALL_BEHIND,
 };
 use crate::api::work::Lane;
+use crate::time::Instant;
 
 #[derive(Debug, Default)]
 pub(in crate::host) struct Usage {
@@ -15,6 +16,9 @@ pub(in crate::host) struct Usage {
     pub(in crate::host) virtual_ends: [Duration; Lane::ALL.len()],
     pub(in crate::host) last_visit: Duration,
     pub(in crate::host) last_cpu_time: Duration,
+    /// About when its last visit ended, and how many senders waited for that visit.
+    pub(in crate::host) left_worker_at: Instant,
+    pub(in crate::host) senders: u32,
     /// How many visits have ended with messages left. One that leaves none lowers this to its length in slices, since
     /// as much has come for the next meanwhile.
     visits_behind: u32,

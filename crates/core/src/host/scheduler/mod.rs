@@ -4,6 +4,7 @@
 mod lanes;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -13,7 +14,9 @@ use super::actors::{Actors, Slot, State, Usage};
 use super::parts::Parts;
 use crate::actor::{Actor, Visit};
 use crate::api::tuning::log::UNCOMMITTED_BYTES;
-use crate::api::tuning::turns::{FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN};
+use crate::api::tuning::turns::{
+    FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN, START_WITHIN,
+};
 use crate::api::work::{JobId, Lane};
 use crate::cache::prefetch;
 use crate::context::Context;
@@ -121,10 +124,25 @@ impl Scheduler {
     }
 
     /// Counts an actor's last visit against its share. That goes by CPU time, or an actor whose
-    /// thread had once lost its core would wait for many rounds.
-    pub(super) fn charge(&mut self, usage: &mut Usage, lane: Lane) {
+    /// thread had once lost its core would wait for many rounds. It has a share for each sender that waited.
+    pub(super) fn charge(&mut self, usage: &mut Usage, Running { lane, since, .. }: Running) {
+        usage.left_worker_at = since + usage.last_visit;
         let virtual_end = &mut usage.virtual_ends[lane as usize];
-        self.lanes[lane as usize].charge(virtual_end, usage.last_cpu_time);
+        self.lanes[lane as usize].charge(virtual_end, usage.last_cpu_time / usage.senders.max(1));
+    }
+
+    /// How long a visit in this lane may go on starting turns.
+    ///
+    /// On a starved node a trip through the event loop takes far longer than any usual slice, and in that time
+    /// each small actor runs all its mail. So an actor that many senders wait for may run for as long as its trip
+    /// has taken, and for as long as that many modest actors would.
+    pub(super) fn slice(&self, cx: &Context, usage: &Usage, lane: Lane) -> Duration {
+        if lane == Lane::Quick {
+            return SLICE;
+        }
+        let trip = cx.now.instant.since(usage.left_worker_at).min(START_WITHIN);
+        let senders = if usage.left_waiting > 0 { usage.senders } else { 0 };
+        usage.long_slice(self.leaves_a_worker(cx, lane)).max(trip.min(SLICE / 2 * senders))
     }
 
     /// One visit of a wanted actor that has been out for longer than a real-time save may wait. None comes twice.
@@ -164,7 +182,7 @@ impl Scheduler {
     }
 
     /// Whether the lane would still have a free worker with one more visit.
-    pub(super) fn leaves_a_worker(&self, cx: &Context, lane: Lane) -> bool {
+    fn leaves_a_worker(&self, cx: &Context, lane: Lane) -> bool {
         self.lanes[lane as usize].handed_out + SLICE < SLICE * cx.config.workers as u32
     }
 
@@ -202,5 +220,41 @@ fn lane_for(slot: &Slot) -> Lane {
         Lane::Slow
     } else {
         Lane::Quick
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::ids::NodeId;
+    use crate::time::{Now, WallTime};
+
+    /// An actor that is behind, after a visit of 8 ms that began at the start of time.
+    fn after_a_visit(scheduler: &mut Scheduler, senders: u32) -> Usage {
+        let mut usage = Usage::default();
+        (usage.last_visit, usage.last_cpu_time) = (8 * SLICE, 8 * SLICE);
+        (usage.senders, usage.left_waiting) = (senders, senders);
+        let (actor, lane, since) = (ActorId(1), Lane::Slow, Instant(0));
+        let visit =
+            Running { actor, lane, since, runs_turns: true, has_fallback: false, place: None };
+        scheduler.charge(&mut usage, visit);
+        usage
+    }
+
+    #[test]
+    fn a_hub_has_a_share_for_each_waiting_sender_and_runs_as_long_as_a_slow_trip_took() {
+        let scheduler = &mut Scheduler::default();
+        let [room, hub] = [2, 2000].map(|senders| after_a_visit(scheduler, senders));
+        let slow = Lane::Slow as usize;
+        assert_eq!(room.virtual_ends[slow], 1000 * hub.virtual_ends[slow]);
+        let slices_at = |slices: u32| {
+            let now = Now { instant: Instant(0) + slices * SLICE, wall: WallTime(0) };
+            let cx = Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+            [&room, &hub].map(|usage| scheduler.slice(&cx, usage, Lane::Slow))
+        };
+        assert_eq!(slices_at(9), [4 * SLICE; 2]);
+        assert_eq!(slices_at(208), [4 * SLICE, 200 * SLICE]);
+        assert_eq!(slices_at(60_000), [4 * SLICE, START_WITHIN]);
     }
 }
