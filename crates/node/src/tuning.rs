@@ -168,6 +168,8 @@ pub(crate) mod clients {
     pub(crate) const SHORT_PASS: Duration = us(100);
     /// So many commands for one partition at once, as from a broadcast, go to its own thread in any case.
     pub(crate) const COMMANDS_WORTH_A_THREAD: usize = 24;
+    /// That thread writes such a broadcast for at least so long between two of its passes.
+    pub(crate) const BROADCAST_TIME: Duration = us(500);
     /// Once the sockets keep this many threads busy, the gateway's routine work gets a thread too.
     pub(crate) const THREADS_WORTH_AN_ASSISTANT: usize = 4;
     /// How long that thread takes input in, and then delivers, before it passes the results on.

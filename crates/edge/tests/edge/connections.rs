@@ -40,6 +40,23 @@ fn messages_of_every_size_come_back_over_both_versions_of_tls() {
     }
 }
 
+#[test]
+fn a_large_broadcast_holds_up_no_other_output_and_keeps_its_place_at_each_listener() {
+    let server = server();
+    let [(mut asker, first), (mut listener, second)] = [(); 2].map(|()| server.connect());
+    server.with(move |edge| {
+        [first, second].into_iter().for_each(|id| edge.broadcast(id, Kind::Text, b"news", true));
+    });
+    asker.send(Message::text("ask")).unwrap();
+    assert_eq!([(); 2].map(|()| asker.read().unwrap()), ["news", "ask"].map(Message::text));
+    let writes = |edge: &mut decant_edge::Edge| {
+        std::iter::from_fn(|| edge.write_to_next_listener().then_some(())).count()
+    };
+    assert_eq!(server.with(writes), 2, "the passes have left the broadcast to its own writes");
+    assert_eq!(listener.read().unwrap(), Message::text("news"));
+    assert_echoes(&mut asker, "nothing came twice");
+}
+
 /// Logins run on the event loop, where a retry or a larger curve would cost every player.
 #[test]
 fn the_rust_client_and_a_door_agree_on_x25519_at_the_first_try() {

@@ -11,7 +11,7 @@ use std::{
 
 use decant_core::{Assistant, api::beat::Beat};
 use mio::{Events, Poll, Registry, Token};
-use parking_lot::FairMutex;
+use parking_lot::{FairMutex, FairMutexGuard};
 
 use super::{
     Clients, Commands, Translator,
@@ -24,7 +24,7 @@ use super::{
     spread::partitions_for,
 };
 use crate::tuning::clients::{LONGEST_SLEEP, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_WAIT};
-use crate::tuning::event_loop::EVENTS_PER_LOOK;
+use crate::tuning::{clients::BROADCAST_TIME, event_loop::EVENTS_PER_LOOK};
 use crate::{
     clock::Clock,
     config::Config,
@@ -216,13 +216,13 @@ impl Thread {
         &mut self,
         shared: &Shared,
         may_read: bool,
-        now: Instant,
+        began: Instant,
         stopwatch: &mut Stopwatch,
     ) -> Instant {
         let mut partitions = Vec::new();
         // The first is done with the others before any of those is locked here.
         for (duty, partition) in self.duties.iter_mut().zip(&shared.partitions) {
-            if duty.serve_at.take_if(|at| *at <= now).is_some() {
+            if duty.serve_at.take_if(|at| *at <= began).is_some() {
                 let mut partition = partition.lock();
                 partition.catch_up(shared, &mut self.harvest);
                 partitions.push(partition);
@@ -240,18 +240,40 @@ impl Thread {
             }
         }
         self.harvest.post(shared);
-        let now = stopwatch.lap("read");
+        let (now, mut has_audience) = (stopwatch.lap("read"), false);
         for mut partition in partitions {
             partition.translator.flush(now);
             let (number, timeout) = (partition.number, partition.translator.timeout(now));
+            let is_broadcasting = partition.translator.edge.has_audience();
             drop(partition);
             if self.duties[number].attends {
                 self.duties[number].serve_at = Some(now + timeout);
             } else {
                 shared.commands.call_attendant(number);
             }
+            if is_broadcasting && number == self.number {
+                has_audience = true;
+            } else if is_broadcasting {
+                shared.commands.call_own_thread(number);
+            }
         }
-        stopwatch.lap("wrote")
+        let now = stopwatch.lap("wrote");
+        if !has_audience {
+            return now;
+        }
+        self.write_broadcasts(shared, now + BROADCAST_TIME.max(now - began));
+        stopwatch.lap("wrote a broadcast")
+    }
+
+    /// Writes the large broadcasts of its own partition for a while. Another thread that needs the partition waits
+    /// for one write only.
+    fn write_broadcasts(&mut self, shared: &Shared, until: Instant) {
+        let mut partition = shared.partitions[self.number].lock();
+        while partition.translator.edge.write_to_next_listener() && Instant::now() < until {
+            FairMutexGuard::bump(&mut partition);
+        }
+        // The writes may have caused events, even if none is left.
+        self.duties[self.number].serve_at = Some(Instant::now());
     }
 
     /// Returns the deadline that the wait had.

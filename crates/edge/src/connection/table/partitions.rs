@@ -87,6 +87,7 @@ impl Table {
         self.registry.deregister(&mut connection.socket).ok()?;
         self.buffers.count_output(connection, 0);
         (connection.awaits_turn, connection.awaits_write) = (false, false);
+        connection.awaits_broadcast = false;
         let connection = self.slots[index(id)].connection.take()?;
         self.common.used.fetch_add(1, Relaxed);
         self.free_reserved(id);

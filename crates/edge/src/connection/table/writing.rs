@@ -6,7 +6,7 @@ use decant_core::ids::ConnectionId;
 
 use super::{Table, find};
 use crate::{
-    EdgeEvent,
+    EdgeEvent, Kind,
     connection::{End, Stage, Unread},
     tls::Way,
 };
@@ -19,12 +19,44 @@ impl Table {
         }
     }
 
+    pub(crate) fn broadcast(
+        &mut self,
+        id: ConnectionId,
+        kind: Kind,
+        payload: &[u8],
+        may_ping: bool,
+    ) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        connection.send(kind, payload, may_ping);
+        self.buffers.note_output(connection);
+        if !mem::replace(&mut connection.awaits_broadcast, true) {
+            self.audience.push_back(id);
+        }
+        self.bound_output();
+    }
+
+    pub(crate) fn has_audience(&self) -> bool {
+        !self.audience.is_empty()
+    }
+
+    pub(crate) fn write_to_next_listener(&mut self) -> bool {
+        let Some(id) = self.audience.pop_front() else { return false };
+        self.prefetch_key(self.audience.front().copied());
+        find(&mut self.slots, id).into_iter().for_each(|it| it.awaits_broadcast = false);
+        self.write(id);
+        true
+    }
+
+    /// The next connection's key comes from memory during this one's system call.
+    fn prefetch_key(&mut self, next: Option<ConnectionId>) {
+        let next = next.and_then(|next| find(&mut self.slots, next));
+        next.and_then(|it| it.stream.tls.as_ref()).inspect(|it| it.prefetch_key(Way::Outgoing));
+    }
+
     pub(super) fn write_all(&mut self) {
         let mut ids = mem::take(&mut self.to_write);
         for (place, &id) in ids.iter().enumerate() {
-            // The next connection's key comes from memory during this one's system call.
-            let next = ids.get(place + 1).and_then(|next| find(&mut self.slots, *next));
-            next.and_then(|it| it.stream.tls.as_ref()).inspect(|it| it.prefetch_key(Way::Outgoing));
+            self.prefetch_key(ids.get(place + 1).copied());
             self.write(id);
         }
         ids.clear();
