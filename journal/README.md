@@ -29,6 +29,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Views that store nothing](views.md): how clients mirror a state, catch up, and go on through a drain.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [Fair overload](fair-overload.md): why some rooms starved, and putting players before background work.
+- [Hubs](hubs.md): what grew with the size of a room, a broadcast or a door.
 - [Safe defaults](safe-defaults.md): files of credentials as people type them, zones, and drains that last.
 - [Settings and keys as they are typed](settings-as-typed.md): one check of all texts, revocations that outlast a restart, and figures that were wrong.
 - [Loading every value](loading-every-value.md): why an `Opaque` must write back all that it has read, and `Lenient`.

@@ -44,4 +44,4 @@ The full size is 2 million players on 400 nodes. These are the largest sizes tha
 
 - `fleet-200` is busy: its loops wait for a core more than three quarters of the time, and messages take a second before any drain. Each node must be given less to do. Upkeep and lateness come first, since they are the work that no player asked for.
 - `third-of-the-fleet` waits for its own pace, by design. Its main number is made of single stalls, which have to be traced.
-- `big-nodes` has a quarter of its cores idle while messages wait 100 ms, so one loop is the limit. That needs partitions. Three to five seconds of its drain pass after the last connection has gone, waiting for other nodes to replace their replicas.
+- `big-nodes` has a quarter of its cores idle while messages wait 100 ms, so one loop is the limit. That needs partitions. Three to five seconds of its drain pass after the last connection has gone, which the report counts under replicas. The cause was [a door that fitted nowhere](hubs.md).
