@@ -43,7 +43,7 @@ impl Actor {
             && self.parked() == 0
             && self.mailbox.is_unused()
             && all.len() + runtime.letters.len() + runtime.receipts.len() <= AGED_IN_PLACE
-            && all.values().all(|it| is_calm(it))
+            && all.values().all(is_calm)
     }
 
     /// Ages all but its absent sessions by one sweep. What that finds waits in the mailbox.
@@ -69,7 +69,7 @@ impl Actor {
 
     /// The player of each session that counts against one.
     pub(crate) fn players(&self) -> impl Iterator<Item = SubjectId> {
-        let open = self.runtime.sessions.all.values().filter(|it| it.is_open());
+        let open = self.runtime.sessions.all.current().values().filter(|it| it.is_open());
         open.filter(|it| !it.rights.has_expired_token).filter_map(|it| it.player())
     }
 

@@ -83,13 +83,7 @@ impl Sessions {
         self.all.current().values().take(1).for_each(|session| prefetch(&**session));
     }
 
-    /// The subject of each open session of a player.
-    fn players(&self) -> impl Iterator<Item = &str> {
-        let counted = self.all.current().values().filter(|it| counts_for_a_player(it));
-        counted.map(|it| it.client.subject.as_str())
-    }
-
-    /// Whether a player has `most` of those or more.
+    /// Whether a player has `most` open sessions or more.
     pub(in crate::actor) fn are_crowded_by(&self, subject: &str, most: usize) -> bool {
         self.all.current().len() >= most
             && self.all.of_subject(subject).filter(|it| counts_for_a_player(it)).count() >= most
