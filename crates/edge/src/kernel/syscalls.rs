@@ -83,12 +83,13 @@ pub(crate) fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
     Ok(Duration::from_millis(milliseconds.into()))
 }
 
-/// How many probes in a row a TCP socket's peer has left unanswered, and how long ago anything came from it.
-pub(crate) fn unanswered(socket: &impl AsRawFd) -> io::Result<(u8, Duration)> {
+/// How many retransmissions and probes in a row a TCP socket's peer has left unanswered, and how long ago anything
+/// came from it.
+pub(crate) fn unanswered(socket: &impl AsRawFd) -> io::Result<(u8, u8, Duration)> {
     // `tcpi_last_data_recv` and `tcpi_last_ack_recv` are the 14th and 15th words.
     let [first, .., data, acknowledgement] = get::<15>(socket, libc::SOL_TCP, libc::TCP_INFO)?;
-    let [.., probes] = first.to_ne_bytes();
-    Ok((probes, Duration::from_millis(data.min(acknowledgement).into())))
+    let [.., retransmits, probes] = first.to_ne_bytes();
+    Ok((retransmits, probes, Duration::from_millis(data.min(acknowledgement).into())))
 }
 
 /// Bounds the pauses between a TCP socket's probes, and between its retransmissions. Linux before 6.15 refuses

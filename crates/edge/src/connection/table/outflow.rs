@@ -18,7 +18,7 @@ use crate::{
 /// Even a poor link carries this much before its client gives up.
 const LITTLE_BYTES: usize = 16 << 10;
 /// A path takes nothing once TCP has sent a segment again this often, which is after 0.6 s or more.
-const STUCK_RETRANSMITS: u8 = 2;
+pub(super) const STUCK_RETRANSMITS: u8 = 2;
 /// The same for probes of a closed window, which is after 3 s or more. A proxy in front of a slow
 /// client opens its window only now and then.
 const STUCK_BACKOFFS: u8 = 4;

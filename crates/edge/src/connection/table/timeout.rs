@@ -9,7 +9,7 @@ use std::{mem, time::Duration};
 use decant_core::ids::ConnectionId;
 use socket2::SockRef;
 
-use super::{Table, find};
+use super::{Table, find, outflow::STUCK_RETRANSMITS};
 use crate::{
     connection::{Connection, End, Stage},
     kernel,
@@ -40,8 +40,9 @@ impl Table {
         if !connection.is_untimed {
             let _ = kernel::probe_at_least_every(&connection.socket, timeout / PROBES_PER_TIMEOUT);
         }
-        connection.set_timeout(connection.is_path_dead().then_some(timeout));
-        let (probes, silent_for) = kernel::unanswered(&connection.socket).unwrap_or_default();
+        let (retransmits, probes, silent_for) =
+            kernel::unanswered(&connection.socket).unwrap_or_default();
+        connection.set_timeout((retransmits >= STUCK_RETRANSMITS).then_some(timeout));
         if probes >= UNANSWERED_PROBES && silent_for >= timeout {
             self.end(id, &End::Socket(std::io::ErrorKind::TimedOut.into()));
         }
