@@ -19,6 +19,7 @@ mod listener;
 mod origin;
 mod partitions;
 #[cfg_attr(not(linux), path = "portable/tls.rs")]
+mod spare;
 mod tls;
 mod websocket;
 

@@ -7,6 +7,7 @@ use bytes::{Buf, BytesMut};
 use super::{End, Reader};
 use crate::{
     origin::Origin,
+    spare,
     tls::{Tls, TlsError},
     websocket::{Step, WebSocket},
 };
@@ -54,19 +55,22 @@ impl Stream {
             fresh => fresh.insert(acceptor.accept()?),
         };
         let plaintext = &mut self.websocket.input;
+        spare::lend_for_messages(plaintext);
         let opened = tls.open_record(acceptor, &mut self.input, plaintext, &mut self.output)?;
         Ok(if opened { Step::Progress } else { Step::Starved })
     }
 
     /// Turns all frames that wait into output, in as few records as they fit.
     pub(super) fn seal(&mut self) -> Result<(), TlsError> {
-        let plaintext = mem::take(&mut self.websocket.output);
+        let mut plaintext = mem::take(&mut self.websocket.output);
         match &mut self.tls {
             _ if plaintext.is_empty() => {}
             Some(tls) => {
                 // Growing record by record would leave up to half of the buffer unused.
-                self.output.reserve(plaintext.len() + plaintext.len() / 32 + 64);
+                spare::lend(&mut self.output).reserve(plaintext.len() + plaintext.len() / 32 + 64);
                 plaintext.chunks(RECORD_BYTES).try_for_each(|it| tls.seal(it, &mut self.output))?;
+                plaintext.advance(plaintext.len());
+                spare::take_back(&mut plaintext);
             }
             None => self.output.unsplit(plaintext),
         }
@@ -88,7 +92,9 @@ impl Stream {
         self.output.advance(length);
         self.written += length;
         if self.written > self.output.len() {
-            (self.output, self.written) = (BytesMut::from(&self.output[..]), 0);
+            let rest = BytesMut::from(&self.output[..]);
+            spare::take_back(&mut self.output);
+            (self.output, self.written) = (rest, 0);
         }
     }
 
@@ -112,12 +118,13 @@ impl Stream {
         }
     }
 
-    /// Frees the buffers that are empty, so that an idle connection has none.
-    pub(super) fn shrink(&mut self) {
-        for buffer in [&mut self.input, &mut self.websocket.input, &mut self.output] {
-            if buffer.is_empty() {
-                *buffer = BytesMut::new();
-            }
+    /// Gives up the buffers for input that are empty, so that an idle connection has none.
+    pub(super) fn shrink_input(&mut self) {
+        if self.input.is_empty() {
+            spare::take_back(&mut self.input);
+        }
+        if self.websocket.input.is_empty() {
+            spare::take_back_from_messages(&mut self.websocket.input);
         }
     }
 }

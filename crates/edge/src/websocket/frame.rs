@@ -95,7 +95,7 @@ pub(super) fn put(output: &mut BytesMut, opcode: Opcode, payload: &[u8]) {
 }
 
 pub(super) fn put_fragment(output: &mut BytesMut, opcode: Opcode, is_final: bool, payload: &[u8]) {
-    output.reserve(payload.len() + 10);
+    crate::spare::lend(output).reserve(payload.len() + 10);
     output.put_u8(opcode as u8 | if is_final { FINAL } else { 0 });
     match payload.len() {
         short @ ..126 => output.put_u8(short as u8),

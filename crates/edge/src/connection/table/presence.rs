@@ -137,7 +137,8 @@ impl Connection {
             return websocket.send(kind, payload);
         }
         // Growing fragment by fragment would leave up to half of the buffer unused.
-        websocket.output.reserve(payload.len() + payload.len() / 256 + 16);
+        let bytes = payload.len() + payload.len() / 256 + 16;
+        crate::spare::lend(&mut websocket.output).reserve(bytes);
         for start in (0..payload.len()).step_by(BYTES_PER_PING) {
             let part = start..payload.len().min(start + BYTES_PER_PING);
             presence.unpinged_bytes += part.len();
