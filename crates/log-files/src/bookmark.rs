@@ -1,9 +1,9 @@
 //! How far a disk has got, for a node to tell its next run.
 
 use std::{
-    fmt,
+    fmt::{self, Write as _},
     fs::File,
-    io::{self, Seek, Write},
+    io::{self, Write},
     sync::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,6 +11,8 @@ use std::{
 };
 
 use decant_core::ids::{DiskId, NodeId};
+
+use crate::disk;
 
 /// The most runs that are remembered. A log outlives so many of one replica only if it is stuck.
 const MOST_RUNS: usize = 16;
@@ -61,14 +63,14 @@ impl Bookmark {
     pub(crate) fn advance(&self, frames: u64) -> io::Result<()> {
         let mut copy = self.copy.lock().unwrap_or_else(PoisonError::into_inner);
         self.frames.store(frames, Relaxed);
-        let Some(file) = copy.as_mut() else { return Ok(()) };
-        file.rewind()?;
-        file.write_all(self.head().as_bytes())
+        copy.as_mut().map_or(Ok(()), |file| disk::overwrite(file, self.head().as_bytes()))
     }
 
     /// Its length never changes.
     fn head(&self) -> String {
-        format!("{:016x} {:016x}", self.disk.0, self.frames.load(Relaxed))
+        let mut head = String::with_capacity(33);
+        let _ = write!(head, "{:016x} {:016x}", self.disk.0, self.frames.load(Relaxed));
+        head
     }
 
     fn vouch_for(&self, last: &str) -> Option<Vec<Run>> {

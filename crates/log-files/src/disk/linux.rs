@@ -34,6 +34,11 @@ pub(crate) fn write_at(file: &File, blocks: &[u8], offset: u64) -> io::Result<()
     file.write_all_at(blocks, offset)
 }
 
+/// Replaces the first bytes of a file that needn't be durable.
+pub(crate) fn overwrite(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, 0)
+}
+
 pub(crate) fn read_at(file: &File, blocks: &mut [u8], offset: u64) -> io::Result<()> {
     file.read_exact_at(blocks, offset)
 }

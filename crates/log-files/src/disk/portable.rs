@@ -33,6 +33,12 @@ pub(crate) fn write_at(mut file: &File, blocks: &[u8], offset: u64) -> io::Resul
     file.sync_data()
 }
 
+/// Replaces the first bytes of a file that needn't be durable.
+pub(crate) fn overwrite(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+    file.rewind()?;
+    file.write_all(bytes)
+}
+
 pub(crate) fn read_at(mut file: &File, blocks: &mut [u8], offset: u64) -> io::Result<()> {
     let _held = POSITIONS.lock().unwrap_or_else(PoisonError::into_inner);
     file.seek(SeekFrom::Start(offset))?;
