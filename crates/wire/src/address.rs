@@ -26,7 +26,7 @@ impl Address {
 
     /// Joins a kind and a key.
     pub fn new(kind: &str, key: &str) -> Result<Self, AddressError> {
-        format!("{kind}/{key}").parse()
+        [kind, "/", key].concat().parse()
     }
 
     /// The part before the first slash.

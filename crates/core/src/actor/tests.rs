@@ -470,6 +470,7 @@ fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
         fallback_bytes: usize::MAX,
         may_draft: false,
         mail: Vec::new(),
+        report: None,
         terms: super::Terms {
             steady_time: WallTime(0),
             room_in_the_log: usize::MAX,

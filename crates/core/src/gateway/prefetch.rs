@@ -1,14 +1,18 @@
 //! [Fetches](crate::cache) what the next frames and deliveries will need.
 
 use decant_wire::{Channel, ClientFrame, Delivery};
+use smallvec::SmallVec;
 
 use super::channel::ChannelState;
 use super::{Connection, Gateway};
 use crate::api::client::ClientEvent;
+use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::cache::{prefetch, prefetch_at, touch};
 use crate::driver::Event;
 use crate::ids::{ConnectionId, SessionId};
 use crate::mail::{Dispatch, News};
+
+type Few<T> = SmallVec<[T; PREFETCHED_EVENTS]>;
 
 impl Gateway {
     pub(crate) fn prefetch_events<'a>(&self, events: impl Iterator<Item = &'a Event>) {
@@ -36,20 +40,20 @@ impl Gateway {
     }
 
     pub(super) fn prefetch_sessions(&self, sessions: impl Iterator<Item = SessionId>) {
-        let channels = Vec::from_iter(sessions.filter_map(|session| {
+        let channels = Few::from_iter(sessions.filter_map(|session| {
             Some((*self.by_session.get(&session.with_channel(Channel(0)))?, session.channel()))
         }));
-        self.prefetch_channels(channels.into_iter());
+        self.prefetch_channels(channels.iter().copied());
     }
 
     pub(super) fn prefetch_channels(&self, ids: impl Iterator<Item = (ConnectionId, Channel)>) {
         let connections = ids.filter_map(|(id, it)| Some((&**self.connections.get(&id)?, it)));
-        let connections: Vec<(&Connection, _)> = connections.collect();
+        let connections: Few<(&Connection, _)> = connections.collect();
         connections.iter().for_each(|(connection, _)| prefetch(*connection));
         let channels = connections.iter().filter_map(|(it, channel)| it.channels.get(channel));
-        let channels: Vec<&ChannelState> = channels.map(Box::as_ref).collect();
+        let channels: Few<&ChannelState> = channels.map(Box::as_ref).collect();
         channels.iter().for_each(|state| prefetch(*state));
-        for (connection, _) in connections {
+        for (connection, _) in &connections {
             prefetch_at(connection.input.to_pay.as_slices().0.as_ptr(), 1);
         }
         for state in &channels {

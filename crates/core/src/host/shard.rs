@@ -61,6 +61,13 @@ impl Queue {
         self.envelopes.len()
     }
 
+    /// Takes an empty list, unless it has one with room.
+    pub(super) fn make_room(&mut self, empty: impl FnOnce() -> Vec<Envelope>) {
+        if self.envelopes.capacity() == 0 {
+            self.envelopes = empty();
+        }
+    }
+
     pub(super) fn envelopes(&self) -> &[Envelope] {
         &self.envelopes
     }

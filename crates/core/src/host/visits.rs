@@ -87,6 +87,7 @@ impl Host {
         let room_to_linger = self.actors.room_to_linger(cx);
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config, &self.setup);
         let sweeps_slept = self.actors.agenda.take_sweeps_slept(id);
+        let report = self.actors.spare.report();
         let slot = self.actors.enter(id, State::Visited);
         slot.audience = Default::default();
         slot.usage.senders = slot.waiting_senders();
@@ -124,6 +125,7 @@ impl Host {
             inquiry: Default::default(),
             chores: Chores::default(),
             remedy: None,
+            report,
         });
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));

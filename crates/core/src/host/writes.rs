@@ -96,31 +96,36 @@ impl Host {
         cx: &mut Context,
         log: &mut Log,
         id: ActorId,
-        entries: impl Deref<Target = [u8]> + Into<Bytes>,
-        then: Then,
+        entries: impl Deref<Target = [u8]> + Into<Bytes> + Into<Vec<u8>>,
+        mut then: Then,
     ) {
         // A busy actor would stand idle while the entries of each visit waited for the next batch, and the
         // target of its move would fall behind.
         if entries.len() > if log.has_room_for_large_visits() { LARGE_BYTES } else { PIECE_BYTES } {
             return self.write(cx, log, id, entries.into(), then);
         }
-        if !entries.is_empty() {
-            self.write_at_once(log, id, entries);
+        let spent =
+            if entries.is_empty() { Some(entries) } else { self.write_at_once(log, id, entries) };
+        if let (Some(spent), Then::Report(report)) = (spent, &mut then) {
+            // A later visit gets their room.
+            report.entries = spent.into();
         }
         self.after_write(cx, log, id, then);
     }
 
     /// Puts all the pieces into the open batch, so nothing that is written later can overtake them.
-    pub(super) fn write_at_once(
+    /// Returns the entries, unless the actor's image keeps them.
+    pub(super) fn write_at_once<E: Deref<Target = [u8]> + Into<Bytes>>(
         &mut self,
         log: &mut Log,
         id: ActorId,
-        entries: impl Deref<Target = [u8]> + Into<Bytes>,
-    ) {
+        entries: E,
+    ) -> Option<E> {
         assert!(entries.len() <= LARGE_BYTES, "{} bytes would delay a commit", entries.len());
         if entries.len() <= PIECE_BYTES {
             log.append(&Piece::whole(id, Payload::Entries, &entries));
-            return self.add_entries(log, id, &entries).append(&entries);
+            self.add_entries(log, id, &entries).append(&entries);
+            return Some(entries);
         }
         let entries: Bytes = entries.into();
         let mut pieces = Pieces::new(id, Payload::Entries, entries.clone().into());
@@ -128,6 +133,7 @@ impl Host {
             log.append_piece(&mut pieces);
         }
         self.add_entries(log, id, &entries).append_whole(entries);
+        None
     }
 
     pub(super) fn write(
@@ -190,7 +196,10 @@ impl Host {
 
     fn after_write(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, then: Then) {
         match then {
-            Then::Report(mut report) => self.finish_visit(cx, log, id, &mut report),
+            Then::Report(mut report) => {
+                self.finish_visit(cx, log, id, &mut report);
+                self.actors.spare.keep(report);
+            }
             Then::Follow(entries) => self.follow(id, entries),
             Then::Arrive(image) => {
                 self.storage.add_slot(&mut self.actors, id, Slot::new(*image));

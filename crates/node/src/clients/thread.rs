@@ -12,6 +12,7 @@ use std::{
 use decant_core::{Assistant, api::beat::Beat};
 use mio::{Events, Poll, Registry, Token};
 use parking_lot::{FairMutex, FairMutexGuard};
+use smallvec::SmallVec;
 
 use super::{
     Clients, Commands, Translator,
@@ -23,7 +24,9 @@ use super::{
     reading::Reading,
     spread::partitions_for,
 };
-use crate::tuning::clients::{LONGEST_SLEEP, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_WAIT};
+use crate::tuning::clients::{
+    LONGEST_SLEEP, MOST_PARTITIONS, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_WAIT,
+};
 use crate::tuning::{clients::BROADCAST_TIME, event_loop::EVENTS_PER_LOOK};
 use crate::{
     clock::Clock,
@@ -219,7 +222,7 @@ impl Thread {
         began: Instant,
         stopwatch: &mut Stopwatch,
     ) -> Instant {
-        let mut partitions = Vec::new();
+        let mut partitions = SmallVec::<[_; MOST_PARTITIONS]>::new();
         // The first is done with the others before any of those is locked here.
         for (duty, partition) in self.duties.iter_mut().zip(&shared.partitions) {
             if duty.serve_at.take_if(|at| *at <= began).is_some() {

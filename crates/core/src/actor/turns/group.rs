@@ -12,6 +12,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::run::{Ran, Run};
 use super::turn::{Input, TurnRecord};
 use crate::actor::Actor;
@@ -62,7 +64,7 @@ impl Grouping {
 /// Turns whose handlers have run, and that are yet to be saved and logged.
 #[derive(Default)]
 pub(in crate::actor) struct Group {
-    turns: Vec<TurnRecord>,
+    turns: SmallVec<[TurnRecord; 1]>,
     /// The sessions whose join, leave or news of presence is among them, with their subjects.
     changed: Vec<(SessionId, SubjectId)>,
     /// Whether the last of them has failed after it may have changed the state.

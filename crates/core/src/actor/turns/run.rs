@@ -124,7 +124,7 @@ impl Actor {
             && run.runner.setup.retention.answered() <= run.terms.may_answer_upto
             && let Some(input) = self.next_input(run, &Group::default())
         {
-            if run.report.entries.capacity() == 0 {
+            if run.report.entries.is_empty() {
                 let each = USUAL_ENTRY_BYTES + self.state.patch_bytes;
                 run.report.entries.reserve((each * (1 + self.mailbox.len())).min(LARGE_BYTES / 2));
             }

@@ -63,6 +63,8 @@ pub(crate) struct Visit {
     pub(crate) inquiry: Inquiry,
     pub(crate) chores: Chores,
     pub(crate) remedy: Option<Arc<OrderedRemedy>>,
+    /// An empty report whose lists have room already.
+    pub(crate) report: Option<Box<Report>>,
 }
 
 /// What the node allows a visit's turns.
@@ -192,6 +194,8 @@ pub(crate) struct Report {
     pub(crate) longest_wait: Duration,
     /// What all visits share goes back to the event loop, so that no other core writes to its counts.
     pub(in crate::actor) lent: Option<(Arc<Setup>, Arc<Restrained>)>,
+    /// The list that the mail came in, for later mail.
+    pub(crate) spent_mail: Vec<Envelope>,
 }
 
 /// What turns cost their player.
@@ -225,7 +229,7 @@ impl Visit {
         let send = send.filter(|_| self.remedy.is_none() && !runs_ahead);
         let outlet = send.map(|send| Outlet { send, room: self.interim_bytes, last_sent: began });
         let runner = &mut GameRunner::new(&setup, worker);
-        let mut report = Box::<Report>::default();
+        let mut report = self.report.take().unwrap_or_default();
         let was_loaded = self.actor.as_ref().is_some_and(|actor| actor.is_loaded());
         match self.prepare(runner) {
             Ok(mut actor) => {
@@ -255,6 +259,7 @@ impl Visit {
         report.took = runner.worker.now().since(began);
         report.cpu_time = runner.worker.cpu_time().since(cpu_time);
         report.lent = Some((setup, self.terms.players));
+        report.spent_mail = self.mail;
         report
     }
 

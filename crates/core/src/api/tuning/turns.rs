@@ -48,6 +48,9 @@ pub(crate) const LARGE_BYTES: usize = 1 << 20;
 pub(crate) const SMALL_BYTES: usize = 64 << 10;
 /// Most turns log less than this, beside their patch.
 pub(crate) const USUAL_ENTRY_BYTES: usize = 512;
+/// A node keeps the lists of this many finished visits for later ones, unless a list has more room than this.
+pub(crate) const SPARE_REPORTS: usize = 64;
+pub(crate) const SPARE_LIST_BYTES: usize = 3 << 10;
 /// Applying more than this many bytes of entries may be slow.
 pub(crate) const FEW_ENTRY_BYTES: usize = 4 << 10;
 /// A visit starts no turn later than this after it was handed out. So one that has long waited for a

@@ -237,6 +237,7 @@ impl Actors {
             // The actor would drop it, and its writer wouldn't hear when that goes on.
             self.credit.turn_away(cx, &mut slot.account, &envelope);
         } else if self.credit.admits(cx, slot, &envelope) {
+            slot.mail.make_room(|| self.spare.mail());
             slot.mail.push(envelope);
         }
         if becomes_urgent {

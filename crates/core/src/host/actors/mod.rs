@@ -5,6 +5,7 @@ mod credit;
 mod laggards;
 mod retention;
 mod slot;
+mod spare;
 mod state;
 mod stopped;
 mod usage;
@@ -42,6 +43,7 @@ pub(super) struct Actors {
     pub(super) agenda: Agenda,
     credit: Credit,
     pub(super) retention: retention::Ledger,
+    pub(super) spare: spare::Spare,
 }
 
 impl Actors {
