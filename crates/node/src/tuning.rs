@@ -326,6 +326,8 @@ pub(crate) mod event_loop {
     /// How long it may run cheap turns itself in one pass. The rest go to the workers, which takes two wake-ups
     /// and moves their actors to another core's cache.
     pub(crate) const OWN_JOBS_TIME: Duration = ms(1);
+    /// A job is cheap if more than this many like it would fit into that time.
+    pub(crate) const CHEAP_JOBS_IN_A_PASS: u32 = 10;
     /// It makes a pass this often even if nothing is due.
     pub(crate) const LONGEST_SLEEP: Duration = secs(1);
     /// The time slice of the threads that players wait for. Linux allows no shorter one.
@@ -353,9 +355,7 @@ pub(crate) mod workers {
 
     /// The game's code has the stack to read its deepest values. It takes no memory until it is used.
     pub(crate) const STACK_BYTES: usize = decant_wire::typed::STACK_BYTES;
-    /// The loop may itself run a job that is expected to take less than this.
-    pub(crate) const CHEAP: Duration = us(100);
-    /// It fetches the memory of so many of those at once. That fits into a core's first cache.
+    /// The loop fetches the memory of so many of its own jobs at once. That fits into a core's first cache.
     pub(crate) const PREFETCHED_JOBS: usize = 6;
     /// While jobs wait, the loop looks this often whether they need another thread.
     pub(crate) const LOOK_GAP: Duration = ms(1);
@@ -511,7 +511,6 @@ const _: () = {
 const _: () = {
     use workers::{MOST_ABANDONED, MOST_ABANDONED_BY_PLAYERS, MOST_OVERDUE_OF_OTHERS};
     assert!(fits(1, peers::FIRST_BACKOFF, peers::MAX_BACKOFF), "a backoff only grows");
-    assert!(fits(1, workers::CHEAP, event_loop::OWN_JOBS_TIME), "a cheap job fits into a pass");
     assert!(
         MOST_ABANDONED_BY_PLAYERS + MOST_OVERDUE_OF_OTHERS < MOST_ABANDONED,
         "players can't restart a node"

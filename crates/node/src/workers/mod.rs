@@ -16,7 +16,12 @@ mod thread;
 mod thread_state;
 pub(crate) mod watchdog;
 
-use std::{collections::VecDeque, io, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use decant_core::api::work::{JobId, Lane};
 use decant_core::driver::{Done, Job};
@@ -30,7 +35,7 @@ pub(crate) use self::{
     effects::EffectWatch,
     gluttons::Gluttons,
 };
-use crate::tuning::workers::{CHEAP, LOOK_GAP, PREFETCHED_JOBS};
+use crate::tuning::workers::{LOOK_GAP, PREFETCHED_JOBS};
 use crate::{clock::Clock, inbox::Inbox, observer::Observer};
 
 /// The event loop's handle on the workers.
@@ -77,11 +82,22 @@ impl Workers {
         }
     }
 
-    pub(crate) fn submit(&mut self, job: Job) {
-        if job.lane == Lane::Quick && job.expected < CHEAP {
+    /// The loop may itself run a job that is expected to take less than `cheap`.
+    pub(crate) fn submit(&mut self, job: Job, cheap: Duration) {
+        if job.lane == Lane::Quick && job.expected < cheap {
             self.cheap.push_back(job);
         } else {
             self.lanes[job.lane as usize].unsent.push(job);
+        }
+    }
+
+    /// Makes all quick jobs of this pass cheap ones, if together they are expected to take less than `time`.
+    /// To wake a worker for a few, and then the loop for their results, would cost about as much again.
+    pub(crate) fn keep_quick_jobs_within(&mut self, time: Duration) {
+        let unsent = &mut self.lanes[Lane::Quick as usize].unsent;
+        let all = self.cheap.iter().chain(&*unsent);
+        if !unsent.is_empty() && all.map(|job| job.expected).sum::<Duration>() < time {
+            self.cheap.extend(unsent.drain(..));
         }
     }
 
