@@ -1,7 +1,7 @@
-//! What `decant-testing` and `#[data]` need. A game has no use for it.
+//! What Decant's tests, `decant-testing` and `#[data]` need. A game has no use for it.
 
 pub use decant_data as data;
-pub use decant_node::App;
+pub use decant_node::{Allocations, App};
 
 use crate::{Actor, state::State};
 

@@ -6,17 +6,21 @@
 
 use std::{ffi::CStr, ptr::null_mut};
 
+/// A debug build reaches it through [`allocations`](crate::allocations).
+#[cfg(not(debug_assertions))]
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// One pool for all threads and sizes, from which any request may be cut. What has gone unused
 /// for half a minute goes back to the system. Threads cache only small blocks, or those that write
 /// to sockets would each keep megabytes of buffers. They cache many of the smallest, since a turn may copy and
-/// free hundreds of texts.
+/// free hundreds of texts. A cache is trimmed after each 4 MB of its thread's allocations. By default that happens
+/// every 10 ms, and a light node then gives back the blocks that its next commit needs.
 #[allow(unsafe_code, reason = "jemalloc finds its settings by this name")]
 #[unsafe(export_name = "malloc_conf")]
 static SETTINGS: &u8 = &c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:63,\
-    dirty_decay_ms:30000,cache_oblivious:false,tcache_max:4096,tcache_ncached_max:1-64:1024|4097-32768:3"
+    dirty_decay_ms:30000,cache_oblivious:false,tcache_max:4096,tcache_gc_incr_bytes:4194304,\
+    tcache_ncached_max:1-64:1024|4097-32768:3"
     .to_bytes()[0];
 
 /// Gives this thread a cache of its own, or frees it. A cache takes about 50 KB at the least.

@@ -16,6 +16,7 @@
 //! The others reach the loop through its inbox, and the loop never waits for them.
 
 mod admission;
+mod allocations;
 #[cfg(all(feature = "jemalloc", target_os = "linux"))]
 mod allocator;
 #[cfg(not(all(feature = "jemalloc", target_os = "linux")))]
@@ -67,6 +68,8 @@ use std::{
 };
 
 use admission::schema;
+#[doc(hidden)]
+pub use allocations::Allocations;
 use clap::{ArgGroup, Parser};
 use config::Mode;
 pub use config::{Config, ConfigError, ForwarderConfig};

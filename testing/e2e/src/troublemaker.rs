@@ -241,6 +241,11 @@ pub enum Detour {
 messages! {
     Read "read" (Padding) |_, _, _| {};
     Add "add" (Padding) |count, _, _| *count += 1;
+    // Takes the value of its node's allocations so far, or of their bytes.
+    CountAllocations "count_allocations" (bool) |count, in_bytes, _| {
+        let so_far = decant::internals::Allocations::so_far();
+        *count = if in_bytes { so_far.bytes } else { so_far.count };
+    };
     Panic "panic" (()) |count, (), _| {
         *count += 1000;
         panic!("as requested");

@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod chart;
 mod configuration;
+mod costs;
 mod development;
 mod doors;
 mod extremes;
