@@ -103,6 +103,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Logins, and a player's memory](logins.md): what the first thread and the queues took.
 - [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core.
 - [Where a message's CPU time goes](message-costs.md): an account by thread and system call, four small gains, and why more threads don't lower the median.
+- [Fewer allocations](cheap-messages.md): counting what a message costs, and why io_uring would let a disk stop the loop.
 - [Checkpoints in step, and the order of a pass](checkpoints-in-step.md): a second trace of the worst waits, and a dozen changes that gained nothing.
 - [Failing closed](failing-closed.md): the token in force, strict reading of saved bytes, and the last small changes to values.
 - [Generated clients](generated-clients.md): descriptions in place of generated logic, mirrors that change in place, and a quicker reader.
