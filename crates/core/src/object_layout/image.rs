@@ -3,7 +3,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::{Extent, Item, Place, Wake};
+use super::{CHECKSUM_BYTES, Extent, Item, Place, Wake};
 use crate::api::errors::DataError;
 use crate::api::tuning::log::PIECE_BYTES;
 use crate::api::tuning::objects::MOST_EXTENTS;
@@ -36,8 +36,8 @@ struct Stored {
     place: Place,
     /// How many bytes of the entries it has.
     len: usize,
-    /// The last extent begins at this byte of the entries, if the next upload may replace it.
-    last_from: Option<usize>,
+    /// How many of the last extents this node has uploaded from the entries. A later upload may replace those.
+    own_extents: usize,
     /// What was uploaded since the snapshot was.
     uploaded_bytes: usize,
 }
@@ -91,7 +91,7 @@ impl Image {
 
     /// Creates an image whose contents are in the object store, and not yet in memory.
     pub(crate) fn at(place: Place) -> Self {
-        let stored = Some(Stored { place, len: 0, last_from: None, uploaded_bytes: 0 });
+        let stored = Some(Stored { place, len: 0, own_extents: 0, uploaded_bytes: 0 });
         let (entries, newest_entries) = Default::default();
         Self { snapshot: None, entries, newest_entries, stored, uploading: None }
     }
@@ -167,8 +167,7 @@ impl Image {
         let mut extents = extents.into_iter();
         let Self { snapshot, mut entries, .. } = Self::decode(extents.next().unwrap_or_default())?;
         extents.for_each(|more| entries.push(more));
-        let stored =
-            self.stored.iter_mut().flat_map(|it| it.last_from.iter_mut().chain([&mut it.len]));
+        let stored = self.stored.iter_mut().map(|it| &mut it.len);
         stored.chain(&mut self.uploading).for_each(|byte| *byte += entries.len());
         entries.append(std::mem::take(&mut self.entries));
         (self.snapshot, self.entries) = (snapshot, entries);
@@ -180,7 +179,7 @@ impl Image {
         let Some(stored) = self.stored.as_ref().filter(|_| !self.is_loaded()) else {
             return Vec::new();
         };
-        let count = 1 + stored.place.more.len() - usize::from(stored.last_from.is_some());
+        let count = 1 + stored.place.more.len() - stored.own_extents;
         stored.place.extents().take(count).collect()
     }
 
@@ -214,25 +213,36 @@ impl Image {
         }
     }
 
-    /// What to upload so that the store has all of it.
+    /// What to upload so that the store has all of it. As a rule that is only the new entries. If there would
+    /// be too many extents, the last ones go with them, as far back as each is no larger than all that follows it.
     pub(crate) fn begin_upload(&mut self, actor: ActorId, wake: Wake) -> Item {
-        self.uploading = Some(self.entry_bytes());
-        let Some(Stored { place, len, last_from, .. }) = &self.stored else {
+        let end = self.entry_bytes();
+        self.uploading = Some(end);
+        let Some(Stored { place, len, own_extents, .. }) = &self.stored else {
             let (snapshot, entries) = self.contents().expect("what isn't stored is in memory");
             return Item { actor, kept: None, bytes: snapshot.encode(entries), wake };
         };
-        let (mut kept, from) = (place.clone(), last_from.unwrap_or(*len));
-        kept.more.truncate(kept.more.len() - usize::from(last_from.is_some()));
+        let (mut kept, mut from) = (place.clone(), *len);
+        let is_full = kept.more.len() + 1 >= MOST_EXTENTS;
+        for replaced in 0..if is_full { *own_extents } else { 0 } {
+            let is_small = |it: &mut Extent| replaced == 0 || payload_of(it) <= end - from;
+            let Some(last) = kept.more.pop_if(is_small) else { break };
+            from -= payload_of(&last);
+        }
         Item { actor, kept: Some(kept), bytes: self.entries_cut_at(from).1, wake }
     }
 
     /// Notes where the upload went. Returns false if the image has been replaced meanwhile.
     pub(crate) fn finish_upload(&mut self, place: &Place) -> bool {
         let Some(len) = self.uploading.take() else { return false };
-        let last_from = self.stored.as_ref().map(|old| old.last_from.unwrap_or(old.len));
-        let before = self.stored.as_ref().map_or(0, |old| old.uploaded_bytes);
-        let uploaded_bytes = before + last_from.map_or(0, |from| len - from);
-        self.stored = Some(Stored { place: place.clone(), len, last_from, uploaded_bytes });
+        let (own_extents, uploaded_bytes) = match self.stored.as_ref().zip(place.more.last()) {
+            Some((old, last)) => (
+                old.own_extents + place.more.len() - old.place.more.len(),
+                old.uploaded_bytes + payload_of(last),
+            ),
+            None => (0, 0),
+        };
+        self.stored = Some(Stored { place: place.clone(), len, own_extents, uploaded_bytes });
         true
     }
 
@@ -242,5 +252,85 @@ impl Image {
         let (first, entries) = self.entries_cut_at(self.stored.as_ref().map_or(!0, |it| it.len));
         let image = self.snapshot.as_ref().map(|snapshot| snapshot.encode(first));
         Parcel { actor, place, image, entries }
+    }
+}
+
+fn payload_of(extent: &Extent) -> usize {
+    extent.len as usize - CHECKSUM_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::NodeId;
+    use crate::object_layout::{ObjectId, Packer, unseal};
+
+    const ACTOR: ActorId = ActorId(1);
+
+    /// Each checkpoint's one object.
+    #[derive(Default)]
+    struct Store(Vec<Bytes>);
+
+    impl Store {
+        fn upload(&mut self, image: &mut Image) -> Place {
+            let checkpoint = self.0.len() as u32;
+            let mut packer =
+                Packer::after(ObjectId { written: 0, writer: NodeId(1), checkpoint, part: 0 });
+            let place = packer.add(image.begin_upload(ACTOR, Wake::Now));
+            self.0.push(packer.objects.remove(0).into_parts().concat().into());
+            assert!(image.finish_upload(&place) && place.extents().count() <= MOST_EXTENTS);
+            place
+        }
+
+        fn fill(&self, image: &mut Image) {
+            let read = |it: Extent| unseal(ACTOR, self.0[it.object.checkpoint as usize].clone());
+            image.fill(image.missing().into_iter().flat_map(read).collect()).unwrap();
+        }
+    }
+
+    fn image() -> Image {
+        Image::new(Snapshot { runtime: Bytes::new(), state: vec![0; 1 << 20].into() })
+    }
+
+    #[test]
+    fn checkpoints_upload_about_what_has_changed() {
+        for (checkpoints, most_uploads_of_a_byte) in [(7, 1.01), (30, 2.5), (200, 5.0)] {
+            let (mut store, mut image) = (Store::default(), image());
+            store.upload(&mut image);
+            for _ in 0..checkpoints {
+                image.append(&[1; 1000]);
+                store.upload(&mut image);
+            }
+            let uploaded = store.0[1..].iter().map(Bytes::len).sum::<usize>() as f64;
+            let factor = uploaded / image.entry_bytes() as f64;
+            assert!(factor <= most_uploads_of_a_byte, "{factor} after {checkpoints}");
+        }
+    }
+
+    #[test]
+    fn the_store_has_every_entry_once_whenever_the_image_moves_or_is_fetched() {
+        for mut random in (0..50).map(fastrand::Rng::with_seed) {
+            let (mut store, mut all) = (Store::default(), Vec::new());
+            let mut image = Image::new(Snapshot { runtime: Bytes::new(), state: "state".into() });
+            let mut place = store.upload(&mut image);
+            for _ in 0..60 {
+                match random.u8(..10) {
+                    0 if place.extents().count() < MOST_EXTENTS => image = Image::at(place.clone()),
+                    1 if !image.is_loaded() => store.fill(&mut image),
+                    _ => {}
+                }
+                let entries = vec![random.u8(..); random.usize(..50)];
+                all.extend(&entries);
+                image.append(&entries);
+                place = store.upload(&mut image);
+                let mut recovered = Image::at(place.clone());
+                store.fill(&mut recovered);
+                assert_eq!(recovered.contents().unwrap().1.joined(), all);
+            }
+            if !image.is_loaded() {
+                store.fill(&mut image);
+            }
+            assert_eq!(image.contents().unwrap().1.joined(), all);
+        }
     }
 }

@@ -36,7 +36,7 @@ pub(crate) const OBJECT_BYTES: usize = 32 << 20;
 /// Larger buffers are uploaded as they are, and smaller ones are copied together.
 pub(crate) const COPIED_BYTES: usize = 64 << 10;
 /// Loading an actor takes a request for each of its extents, so it has few.
-pub(crate) const MOST_EXTENTS: usize = 4;
+pub(crate) const MOST_EXTENTS: usize = 8;
 /// How many reads a node has under way.
 pub(crate) const GETS_AT_ONCE: usize = 64;
 /// How many of them may load ahead: at first, and once those loads have been behind for a while.
