@@ -131,9 +131,14 @@ impl Actor {
                 && !it.is_deserted
                 && !it.is_revoked(setup)
         });
-        if !matches || (runtime.watches_presence && !channel.is_watched) {
+        if !matches
+            || (runtime.watches_presence && !channel.is_watched)
+            || channel.view.is_some_and(|it| !self.has_shown((id, channel.epoch), it))
+        {
             return false;
         }
+        channel.view.into_iter().for_each(|it| self.hear_of_view((id, channel.epoch), it));
+        let runtime = &mut self.runtime;
         if runtime.sessions.hear(id, channel.received) {
             runtime.sessions.go_on_after_confirmation(id, setup, &mut Report::default());
         }

@@ -763,6 +763,7 @@ fn a_digest_matches_only_a_session_whose_gateway_has_missed_nothing() {
         window: 1000,
         has_expired_token: false,
         is_watched: false,
+        view: None,
     };
     let mut matches = |from, it: IdleChannel| node.actor.attach_in_place(&node.setup, from, &it);
     assert!(matches(gateway, current.clone()));

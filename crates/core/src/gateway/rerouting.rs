@@ -121,6 +121,7 @@ impl Connection {
                 window: state.delivery_window,
                 has_expired_token: state.has_expired_token,
                 is_watched: state.presence.is_some(),
+                view: state.view_for_attach(),
             }
         })
     }
@@ -136,7 +137,7 @@ impl Gateway {
     pub(crate) fn reroute_within(&mut self, cx: &mut Context, range: Range, span: Duration) {
         let channels = self.shared.channels_to(range).collect();
         self.attach_within(cx, channels, (Duration::ZERO, span), |connection, state| {
-            !span.is_zero() && state.is_holder_logged(connection.epoch)
+            !span.is_zero() && state.is_holder_logged(connection.epoch) && state.mirror.is_none()
         });
         self.shared.disconnect_notices.reroute(cx, range);
     }
@@ -151,9 +152,8 @@ impl Gateway {
     ) {
         let (idle, others): (Vec<_>, _) = channels.into_iter().partition(|(_, id, channel)| {
             let Some(connection) = self.connections.get(id) else { return false };
-            (connection.channels.get(channel)).is_some_and(|it| {
-                it.mirror.is_none() && !it.is_waiting() && may_wait(connection, it)
-            })
+            (connection.channels.get(channel))
+                .is_some_and(|it| !it.is_waiting() && may_wait(connection, it))
         });
         let rerouting = &mut self.rerouting;
         rerouting.due.extend(others.into_iter().map(|(_, id, channel)| Step::Channel(id, channel)));

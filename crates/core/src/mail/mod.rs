@@ -178,6 +178,7 @@ pub(crate) struct IdleChannel {
     pub(crate) has_expired_token: bool,
     /// Whether its gateway would report a silence of its client.
     pub(crate) is_watched: bool,
+    pub(crate) view: Option<Watching>,
 }
 
 /// Tells a client's joins on one channel apart, and is the same for the copies of one. Later ones are greater.

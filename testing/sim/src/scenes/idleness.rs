@@ -43,6 +43,7 @@ fn idle_sessions_cost_no_visit_and_one_digest_for_each_pair_of_nodes_in_a_round(
         for actor in 0..ACTORS {
             world.place(actor, actor as usize % 5)?;
         }
+        (0..ACTORS).try_for_each(|actor| world.sit_and_watch(actor).map(drop))?;
         let seats = world.fill((0..ACTORS).cycle().take(200))?;
         let (jobs, mail) = world.cost_of(120 * SECOND, |_| Ok(()))?;
         ensure!(jobs == 0 && mail <= 3 * 5 * 4, Progress, "{jobs} jobs and {mail} frames");

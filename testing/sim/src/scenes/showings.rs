@@ -10,7 +10,7 @@ use crate::game::{Deed, address};
 use crate::world::World;
 
 impl World {
-    fn sit_and_watch(&mut self, actor: u32) -> Result<Seat, Violation> {
+    pub(super) fn sit_and_watch(&mut self, actor: u32) -> Result<Seat, Violation> {
         let seat = self.sit(actor)?;
         self.watch_view(seat.player, seat.channel);
         self.drive(seat.player).map(|()| seat)

@@ -180,6 +180,18 @@ impl Actor {
         }
     }
 
+    /// Whether this holder has all of the view that was sent to it, and asks for nothing more.
+    pub(in crate::actor) fn has_shown(
+        &self,
+        (id, epoch): (SessionId, Epoch),
+        watching: Watching,
+    ) -> bool {
+        let watcher = self.views.as_ref().and_then(|it| it.watchers.get(&id));
+        let flow = watcher.filter(|it| it.epoch == epoch).map(|it| &it.flow);
+        watching.demand == Demand::GoOn
+            && matches!(flow, Some(Flow::Following(sent)) if sent.version == watching.written)
+    }
+
     /// Takes what a gateway says of a view between attaches.
     pub(in crate::actor) fn hear_of_view(
         &mut self,
