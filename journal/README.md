@@ -38,6 +38,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*
 - [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
+- [Idle players and actors](idle-costs.md): ageing without a visit, digests in place of attaches, and checkpoints of only the new entries.
 - [Doubt](doubt.md): why presence has a third state, and how every end of a channel reaches its actor.
 - [Real-time kinds](real-time-kinds.md): showing a turn before it is saved, and what a crash may then take back. *Partly superseded.*
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
