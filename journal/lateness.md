@@ -53,7 +53,7 @@ These are single runs of test builds, on six cores of a machine with a load of o
 | | all: 15.2 s, 297 MB | 119 | 398 | 0 |
 
 Two runs **failed** while the machine had a load of 200, and the old code did not run beside them. `starved` then took a quota of only 0.069 cores, missed its drain's deadline, and had 11 clients give up after a minute of silence.
-`failover` had 487 reconnects at the node that had been cut off, whose clients had not got away before it restarted. At a load of 100 it passed, with a worst wait of 23 s.
+`failover` had 487 reconnects at the node that had been cut off, whose clients had not got away before it restarted. At a load of about 100 it passed twice, with worst waits of 23 s and, after a shorter warm-up, 5.8 s. The old code had 7.2 s.
 Neither `fleet-200` nor 400 idle nodes have run with these changes. The cause of the folder store's threads is from reading the code.
 
 ## Wrong guesses
