@@ -114,10 +114,11 @@ impl Actor {
         holder: NodeId,
         channel: &IdleChannel,
     ) -> bool {
-        let runtime = &mut self.runtime;
-        if !runtime.is_taken_over && !self.fallback.is_empty() {
+        // A visit would try the parked inputs whose receivers have room now.
+        if self.parked() > 0 || (!self.runtime.is_taken_over && !self.fallback.is_empty()) {
             return false;
         }
+        let runtime = &mut self.runtime;
         runtime.take_over(setup);
         let (id, by) = (channel.session, Holder { node: holder, epoch: channel.epoch });
         let Sessions { all, feed, .. } = &runtime.sessions;
