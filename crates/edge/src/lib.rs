@@ -18,8 +18,8 @@ mod kernel;
 mod listener;
 mod origin;
 mod partitions;
-#[cfg_attr(not(linux), path = "portable/tls.rs")]
 mod spare;
+#[cfg_attr(not(linux), path = "portable/tls.rs")]
 mod tls;
 mod websocket;
 
