@@ -4,7 +4,7 @@ use decant_layers::{faults, sources};
 
 /// From the bottom to the top. Modules of one layer may not use each other.
 const LAYERS: &[&[&str]] = &[
-    &["tuning", "allocator", "findings", "client_types", "http"],
+    &["tuning", "allocations", "allocator", "findings", "client_types", "http"],
     &["clock", "config", "slices", "stalls", "syncs"],
     &["error", "logging", "peers"],
     &["process", "inbox", "observer"],
