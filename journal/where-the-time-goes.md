@@ -45,3 +45,26 @@ The full size is 2 million players on 400 nodes. These are the largest sizes tha
 - `fleet-200` is busy: its loops wait for a core more than three quarters of the time, and messages take a second before any drain. Each node must be given less to do. Upkeep and lateness come first, since they are the work that no player asked for.
 - `third-of-the-fleet` waits for its own pace, by design. Its main number is made of single stalls, which have to be traced.
 - `big-nodes` has a quarter of its cores idle while messages wait 100 ms, so one loop is the limit. That needs partitions. Three to five seconds of its drain pass after the last connection has gone, which the report counts under replicas. The cause was [a door that fitted nowhere](hubs.md).
+
+## At 664e3f73: no visits for idle actors, and no frames for lateness
+
+Only `fleet-200` was run, in turn with 7d97cce5. This commit lacks the later changes to checkpoints, buffers and hot actors.
+
+| | 7d97cce5 | 664e3f73 |
+| --- | --- | --- |
+| Verdict | passed, **failed** (2 reconnects), passed | passed three times |
+| **Slowest drain** (limit 1.6 s) | 61, 51, 46 s | 46, 55, 50 s |
+| **Main number** (limit 0.1 s) | 78, 57, 40 s | 19, 38, 33 s |
+| Actors gone: half, 90%, last (median run) | | 20, 28, 35 s |
+| Connections gone | | 41, 45, 49 s |
+| Replicas gone, and safe | | 43, 47, 50 s |
+| A quiet message: median; slowest 1% | 851, 529, 580 ms; 9.9, 4.5, 4.9 s | 222, 573, 235 ms; 2.2, 6.5, 3.1 s |
+| CPU time for a message | 442, 448, 427 µs | 400, 388, 412 µs |
+| Cores: programs, system calls, interrupts, disk, idle | | 52%, 25%, 16%, 1%, 6 to 8% |
+| The median draining node's loop: ran, waited for a core | | 4%, 84 to 89% |
+| The last node's | | 4%, 77 to 83% |
+
+**What stands in the way.** A message is 9% cheaper, and the machine is still full, so players still wait for half a minute. The last node again had no more to move than the others.
+Halving the CPU time needs a profile of a node inside this very workload, and fewer packets: system calls and interrupts are still 41% of the cores.
+
+One lead is untested. A draining loop runs only 4% of the time, where the average node has 11% of a core for all its threads, and 6 to 8% of the cores idle. The lab weighs a loop by the square of its recent use, which may starve just those nodes.
