@@ -70,12 +70,16 @@ fn a_message_makes_few_allocations() {
 }
 
 /// It needs one to be read and one to be answered.
+///
+/// Clocks, waits and wake-ups aren't counted. Their number goes by the tracer's speed, which can make a turn
+/// look slow and so send it to a worker.
 #[test]
 fn a_message_makes_few_system_calls() {
     let (cluster, mut players) = scene();
     let file = cluster.data_dir("n1").with_file_name("system-calls");
     let mut strace = Command::new("strace");
     strace.args(["--follow-forks", "--output"]).arg(&file).stderr(Stdio::piped());
+    strace.arg("--trace=!clock_gettime,clock_nanosleep,epoll_wait,futex,timerfd_settime");
     strace.args(NODES.map(|node| format!("--attach={}", cluster.pid(node).unwrap())));
     let mut strace = strace.spawn().expect("strace is installed");
     let mut notes = BufReader::new(strace.stderr.take().unwrap()).lines().map(Result::unwrap);
