@@ -4,8 +4,9 @@
 //! share a commit. Upkeep adds to the counts for as long as a round takes, so only the cheapest round counts.
 
 use std::{
-    fs,
-    io::{BufRead, BufReader},
+    collections::BTreeMap,
+    fs::File,
+    io::{self, BufRead, BufReader},
     process::{Command, Stdio},
 };
 
@@ -69,10 +70,11 @@ fn a_message_makes_few_allocations() {
     }
 }
 
-/// It needs one to be read and one to be answered.
+/// A message needs one call to be read and one to be answered.
 ///
-/// Clocks, waits and wake-ups aren't counted. Their number goes by the tracer's speed, which can make a turn
-/// look slow and so send it to a worker.
+/// A tracer makes a round slow, so that commits and upkeep add up to hundreds of calls, of some twenty kinds.
+/// A call that is made for each message comes at least once for each player in every round, and only those count.
+/// Clocks and waits are left out, since a tracer can make a turn look slow and so send it to a worker.
 #[test]
 fn a_message_makes_few_system_calls() {
     let (cluster, mut players) = scene();
@@ -84,15 +86,23 @@ fn a_message_makes_few_system_calls() {
     let mut strace = strace.spawn().expect("strace is installed");
     let mut notes = BufReader::new(strace.stderr.take().unwrap()).lines().map(Result::unwrap);
     notes.by_ref().take(NODES.len()).for_each(|it| assert!(it.contains("attached"), "{it}"));
-    let so_far = || {
-        let trace = fs::read_to_string(&file).unwrap();
-        trace.lines().filter(|line| !line.contains(" resumed>")).count() as u64
-    };
-    assert_cheapest_round("system calls", 3.5, || {
-        let before = so_far();
+    let mut trace = File::open(&file).unwrap();
+    let rounds = [(); ROUNDS].map(|()| {
+        io::copy(&mut trace, &mut io::sink()).unwrap();
         play_a_round(&mut players);
-        so_far() - before
+        io::read_to_string(&mut trace).unwrap()
     });
     kill_process(Pid::from_child(&strace), Signal::TERM).unwrap();
     strace.wait().unwrap();
+
+    let calls =
+        rounds[0].lines().filter_map(|line| line.split_whitespace().nth(1)?.split_once('('));
+    let mut for_each = BTreeMap::from_iter(calls.map(|(name, _)| (name, 0)));
+    for_each.retain(|name, each| {
+        let counts = rounds.iter().map(|round| round.matches(&format!(" {name}(")).count());
+        // The tracer may not have written the last calls of a round when it ends.
+        *each = (counts.min().unwrap() + PLAYERS / 10) / PLAYERS;
+        *each > 0
+    });
+    assert_eq!(for_each.values().sum::<usize>(), 2, "a message takes {for_each:?}");
 }
