@@ -38,5 +38,5 @@ pub use websocket::{Kind, call};
 /// while the process there stands still.
 #[cfg(linux)]
 pub fn is_acknowledging(socket: &impl std::os::fd::AsRawFd) -> bool {
-    kernel::sending(socket).is_ok_and(|(_, retransmits, _)| retransmits == 0)
+    kernel::unanswered(socket).is_ok_and(|(retransmits, ..)| retransmits == 0)
 }

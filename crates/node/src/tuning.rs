@@ -230,9 +230,11 @@ pub(crate) mod peers {
     pub(crate) const MAX_FRAME_BYTES: usize = 64 << 20;
     /// A larger frame is not abbreviated. It comes from a move, or from a node whose loop has no time to spare.
     pub(crate) const MOST_ABBREVIATED_BYTES: usize = 16 << 10;
+    /// Nor are the first bytes of a value. They have its sort and the id that it is routed by, and no names.
+    pub(crate) const PLAIN_PREFIX_BYTES: usize = 24;
     /// With so many slots for each word of the dictionary, few places in a frame are compared with any.
     pub(crate) const SLOTS_PER_WORD: usize = 128;
-    /// An emptied buffer that is larger than this is freed, since a node has hundreds of links.
+    /// An emptied buffer that is larger than this is freed, since a node may use hundreds at once.
     pub(crate) const KEEP_BYTES: usize = 32 << 10;
     /// The largest frame that is accepted from a peer that has not identified itself.
     pub(crate) const MAX_HELLO_BYTES: usize = 1024 + HELLO_PADDING_BYTES;

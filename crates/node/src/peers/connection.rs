@@ -1,7 +1,7 @@
 //! One TCP connection to a peer, with or without TLS. It makes as few system calls as possible.
 
 use std::{
-    io::{self, BufRead, ErrorKind, Read, Write},
+    io::{self, BufRead, ErrorKind, IoSlice, Read, Write},
     net::SocketAddr,
     time::{Duration, Instant},
 };
@@ -55,6 +55,8 @@ pub(super) struct Connection {
     old_mail: (usize, Instant),
     between_looks: Duration,
     wrote_at: Option<Instant>,
+    /// The first write after the last read.
+    unanswered_since: Option<Instant>,
     /// The kernel breaks it if it can deliver nothing for this long.
     timeout: Duration,
     tls: Option<Box<rustls::Connection>>,
@@ -93,6 +95,7 @@ impl Connection {
             old_mail: (0, now),
             between_looks: patience.between_looks,
             wrote_at: None,
+            unanswered_since: None,
             timeout: patience.unacknowledged,
             tls: tls.map(Box::new),
             connected: is_ready,
@@ -110,16 +113,22 @@ impl Connection {
     }
 
     /// Linux has one timeout for a cut and for a window that stays shut. So a link has the short one only
-    /// while its packets are being lost. The kernel counts from the first loss either way.
+    /// while its packets are being lost. The kernel counts from the first loss either way, so it is asked only
+    /// about a link that has been silent for half of the short timeout.
     pub(super) fn set_timeout(&mut self, patience: Patience, now: Instant) {
-        let is_in_use = self.wrote_at.is_some_and(|at| now < at + patience.unread);
-        let may_be_cut =
-            !matches!(self.stage, Stage::Up(_)) || (is_in_use && !self.is_acknowledged());
+        let may_be_cut = !matches!(self.stage, Stage::Up(_))
+            || (self.is_silent(patience, now) && !self.is_acknowledged());
         let timeout = if may_be_cut { patience.unacknowledged } else { patience.unread };
         if std::mem::replace(&mut self.timeout, timeout) != timeout {
             #[cfg(linux)]
             let _ = socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(timeout));
         }
+    }
+
+    /// Whether it is in use, and has long brought nothing back.
+    pub(super) fn is_silent(&self, patience: Patience, now: Instant) -> bool {
+        self.unanswered_since.is_some_and(|at| now >= at + patience.unacknowledged / 2)
+            && self.wrote_at.is_some_and(|at| now < at + patience.unread)
     }
 
     /// Chooses the congestion control, as far as the system allows.
@@ -233,7 +242,9 @@ impl Connection {
         // A short read emptied the socket, so there is no need for another that only says so.
         self.readable = count == scratch.len() || (self.closing && count > 0);
         // A peer that speaks is not gone, however long it takes to reach this link's mail.
-        self.lacks_credit_since.take_if(|_| count > 0);
+        if count > 0 {
+            (self.lacks_credit_since, self.unanswered_since) = (None, None);
+        }
 
         let mut bytes = &scratch[..count];
         let Some(tls) = &mut self.tls else {
@@ -269,7 +280,10 @@ impl Connection {
         let mut written = 0;
         while self.can_write() && written < WRITE_BYTES_PER_PASS {
             match self.write_once() {
-                Ok(count) => (written, self.wrote_at) = (written + count.max(1), Some(now)),
+                Ok(count) => {
+                    (written, self.wrote_at) = (written + count.max(1), Some(now));
+                    self.unanswered_since.get_or_insert(now);
+                }
                 Err(why) if why.kind() == ErrorKind::WouldBlock => self.writable = false,
                 Err(why) => return Err(why),
             }
@@ -287,8 +301,28 @@ impl Connection {
             Some(tls) => {
                 let taken = tls.writer().write(bytes)?;
                 self.output.consume(taken);
-                tls.write_tls(&mut self.socket)
+                tls.write_tls(&mut Sender(&self.socket))
             }
         }
+    }
+}
+
+/// Writes a single record with `send`, which unlike `writev` doesn't go through the kernel's layer for files.
+struct Sender<'a>(&'a TcpStream);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice]) -> io::Result<usize> {
+        match records {
+            [record] => self.0.write(record),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -17,16 +17,18 @@ use crate::tuning::peers::SLOTS_PER_WORD;
 
 /// Words are looked up by their first bytes. A shorter one would save next to nothing.
 const KEY_BYTES: usize = 4;
-/// A word's number then fits into a slot, and into two bytes of a frame.
+/// A word's number then fits into two bytes of a frame.
 const MOST_WORDS: usize = 1 << 14;
 /// MessagePack begins a string of up to 31 bytes with this and its length.
 const SHORT_STRING: u8 = 0xa0;
 
 pub(crate) struct Dictionary {
-    /// In the order of their slots, and the longest of a slot first.
+    /// In the order of their keys, and the longest with a key first.
     words: Vec<Box<[u8]>>,
-    /// One more than the number of each slot's first word, or 0.
-    slots: Vec<u16>,
+    keys: Vec<u32>,
+    /// One bit for each slot, which is set if a key hashes to it. Each byte of a frame is looked up here, so it
+    /// is small enough to stay in the processor's cache.
+    slots: Vec<u64>,
     /// Two nodes use their dictionaries only if these are equal.
     pub(super) fingerprint: u64,
 }
@@ -51,40 +53,60 @@ impl Dictionary {
     pub(super) fn new(words: BTreeSet<Vec<u8>>) -> Self {
         let words = words.into_iter().filter(|word| word.len() >= KEY_BYTES).take(MOST_WORDS);
         let mut words = Vec::from_iter(words.map(Vec::into_boxed_slice));
-        let mut slots = vec![0; (words.len() * SLOTS_PER_WORD).next_power_of_two()];
-        words.sort_by_key(|word| (slot_of(word, &slots), std::cmp::Reverse(word.len())));
-        for (number, word) in words.iter().enumerate().rev() {
-            let slot = slot_of(word, &slots);
-            slots[slot] = number as u16 + 1;
+        words.sort_by_key(|word| (key_of(word), std::cmp::Reverse(word.len())));
+        let keys = Vec::from_iter(words.iter().map(|word| key_of(word)));
+        let mut slots = vec![0; (words.len() * SLOTS_PER_WORD / 64).next_power_of_two()];
+        for key in &keys {
+            let (place, bit) = slot_of(*key, &slots);
+            slots[place] |= bit;
         }
         let mut listed = Vec::new();
         decant_core::api::encode_into(&mut listed, &words);
-        Self { words, slots, fingerprint: xxh3_64(&listed) }
+        Self { words, keys, slots, fingerprint: xxh3_64(&listed) }
     }
 
-    pub(super) fn abbreviate(&self, mut rest: &[u8], out: &mut Vec<u8>) {
-        while let Some((at, number)) = self.find(rest) {
-            put_literal(&rest[..at], out);
-            decant_core::api::encode_into(out, &number);
+    /// Returns `None` unless that makes them shorter.
+    pub(super) fn abbreviate(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (mut rest, mut next) = (bytes, Some(self.find(bytes)?));
+        let mut out = Vec::with_capacity(bytes.len());
+        while let Some((at, number)) = next {
+            put_literal(&rest[..at], &mut out);
+            put_varint(number, &mut out);
             rest = &rest[at + self.words[number].len()..];
+            next = self.find(rest);
         }
-        put_literal(rest, out);
+        put_literal(rest, &mut out);
+        (out.len() < bytes.len()).then_some(out)
     }
 
     /// Where the first word in `bytes` begins, and its number.
     fn find(&self, bytes: &[u8]) -> Option<(usize, usize)> {
-        bytes.windows(KEY_BYTES).enumerate().find_map(|(at, key)| {
-            let slot = slot_of(key, &self.slots);
-            let first = usize::from(self.slots[slot].checked_sub(1)?);
-            let words = self.words[first..].iter();
-            let mut of_slot = words.take_while(|word| slot_of(word, &self.slots) == slot);
-            Some((at, first + of_slot.position(|word| bytes[at..].starts_with(word))?))
-        })
+        let may_begin_a_word = |window: &[u8]| {
+            let (place, bit) = slot_of(key_of(window), &self.slots);
+            self.slots[place] & bit != 0
+        };
+        let mut at = 0;
+        loop {
+            at += bytes[at..].windows(KEY_BYTES).position(may_begin_a_word)?;
+            let (rest, key) = (&bytes[at..], key_of(&bytes[at..]));
+            let first = self.keys.partition_point(|it| *it < key);
+            let mut with_key = (first..self.keys.len()).take_while(|it| self.keys[*it] == key);
+            if let Some(number) = with_key.find(|it| rest.starts_with(&self.words[*it])) {
+                return Some((at, number));
+            }
+            at += 1;
+        }
     }
 
-    /// Returns `None` if the input is malformed, or comes to over `most_bytes`.
-    pub(super) fn expand(&self, mut rest: &[u8], most_bytes: usize) -> Option<Vec<u8>> {
-        let mut out = Vec::with_capacity(most_bytes.min(2 * rest.len()));
+    /// Returns the `prefix`, and behind it what the `rest` stands for. Returns `None` if that is malformed, or
+    /// they come to over `most_bytes`.
+    pub(super) fn expand(
+        &self,
+        (prefix, mut rest): (&[u8], &[u8]),
+        most_bytes: usize,
+    ) -> Option<Vec<u8>> {
+        let mut out = Vec::with_capacity(most_bytes.min(2 * (prefix.len() + rest.len())));
+        out.extend_from_slice(prefix);
         while out.len() <= most_bytes {
             let (literal, after) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
             out.extend_from_slice(literal);
@@ -100,15 +122,25 @@ impl Dictionary {
 }
 
 #[inline]
-fn slot_of(word: &[u8], slots: &[u16]) -> usize {
+fn key_of(word: &[u8]) -> u32 {
+    u32::from_le_bytes(*word.first_chunk().expect("a word is as long as a key"))
+}
+
+/// The place of a key's slot among the `slots`, and its bit there.
+#[inline]
+fn slot_of(key: u32, slots: &[u64]) -> (usize, u64) {
     /// An odd number whose bits are well mixed.
     const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-    let key = u32::from_le_bytes(*word.first_chunk().expect("a word is as long as a key"));
-    (u64::from(key).wrapping_mul(MULTIPLIER) >> 32) as usize & (slots.len() - 1)
+    let hash = u64::from(key).wrapping_mul(MULTIPLIER);
+    ((hash >> 32) as usize & (slots.len() - 1), 1 << (hash >> 58))
+}
+
+fn put_varint(number: usize, out: &mut Vec<u8>) {
+    *out = postcard::to_extend(&number, std::mem::take(out)).expect("a vector has room");
 }
 
 fn put_literal(bytes: &[u8], out: &mut Vec<u8>) {
-    decant_core::api::encode_into(out, &bytes.len());
+    put_varint(bytes.len(), out);
     out.extend_from_slice(bytes);
 }
 
@@ -153,9 +185,8 @@ mod tests {
     }
 
     fn abbreviated(dictionary: &Dictionary, bytes: &[u8]) -> Vec<u8> {
-        let mut short = Vec::new();
-        dictionary.abbreviate(bytes, &mut short);
-        assert_eq!(dictionary.expand(&short, bytes.len()).as_deref(), Some(bytes));
+        let Some(short) = dictionary.abbreviate(bytes) else { return bytes.to_vec() };
+        assert_eq!(dictionary.expand((&[], &short), bytes.len()).as_deref(), Some(bytes));
         short
     }
 
@@ -185,7 +216,7 @@ mod tests {
             let mut text = |most| Vec::from_iter((0..dice.usize(..most)).map(|_| dice.u8(..3)));
             let dictionary = Dictionary::new((0..seed).map(|_| text(9)).collect());
             let short = abbreviated(&dictionary, &text(600));
-            let expanded = dictionary.expand(&[&short[..], &text(9)].concat(), 100);
+            let expanded = dictionary.expand((&[], &[&short[..], &text(9)].concat()), 100);
             assert!(expanded.is_none_or(|it| it.len() <= 100));
         }
     }
@@ -193,9 +224,9 @@ mod tests {
     #[test]
     fn an_unknown_word_a_cut_literal_and_too_much_output_are_refused() {
         let dictionary = Dictionary::new([b"word".to_vec()].into());
-        assert_eq!(dictionary.expand(&[0, 0, 1, b's'], 5).unwrap(), b"words");
+        assert_eq!(dictionary.expand((&[], &[0, 0, 1, b's']), 5).unwrap(), b"words");
         for (short, most) in [(&[0, 1, 0][..], 5), (&[2, 0], 5), (&[0, 0], 5), (&[0, 0, 0], 3)] {
-            assert_eq!(dictionary.expand(short, most), None);
+            assert_eq!(dictionary.expand((&[], short), most), None);
         }
     }
 }

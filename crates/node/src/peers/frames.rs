@@ -1,5 +1,5 @@
 //! Frames on a link: a length of four bytes, little-endian, and then a version and one postcard value. The length's highest
-//! bit says that the value is [abbreviated](Dictionary).
+//! bit says that the value is [abbreviated](Dictionary). Its first bytes never are, so they can be read without the rest.
 
 use std::{io, sync::Arc};
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Dictionary;
 use crate::tuning::peers::{
-    KEEP_BYTES, MAX_FRAME_BYTES, MOST_ABBREVIATED_BYTES, READ_BYTES_PER_PASS,
+    KEEP_BYTES, MAX_FRAME_BYTES, MOST_ABBREVIATED_BYTES, PLAIN_PREFIX_BYTES, READ_BYTES_PER_PASS,
 };
 
 const HEADER_BYTES: usize = 4;
@@ -36,6 +36,32 @@ pub(super) struct Frames {
     version: Version,
     /// Present once the other end is known to have the same.
     pub(super) dictionary: Option<Arc<Dictionary>>,
+}
+
+/// The buffers that no link is using. A node has hundreds of links that each carry little, so a link's own
+/// buffer would have left the processor's cache by its next use.
+#[derive(Default)]
+pub(super) struct SpareBuffers(Vec<Vec<u8>>);
+
+impl SpareBuffers {
+    /// Gives the buffer that was last in use to `frames`, unless those have one.
+    pub(super) fn lend(&mut self, frames: &mut Frames) {
+        if frames.buffer.capacity() == 0 {
+            frames.buffer = self.0.pop().unwrap_or_default();
+        }
+    }
+
+    /// Frees all but so many. Each new connection adds its own.
+    pub(super) fn keep(&mut self, most: usize) {
+        self.0.truncate(most);
+    }
+
+    /// Takes the buffer of `frames`, if it is empty.
+    pub(super) fn take_back(&mut self, frames: &mut Frames) {
+        if frames.buffer.is_empty() && frames.buffer.capacity() > 0 {
+            self.0.push(std::mem::take(&mut frames.buffer));
+        }
+    }
 }
 
 impl Frames {
@@ -76,13 +102,11 @@ impl Frames {
     /// Returns the new length of the last value, if that is shorter.
     fn abbreviate_last(&mut self, length: usize) -> Option<usize> {
         let dictionary = self.dictionary.as_ref().filter(|_| length <= MOST_ABBREVIATED_BYTES)?;
-        let (start, mut short) = (self.buffer.len() - length, Vec::with_capacity(length));
-        dictionary.abbreviate(&self.buffer[start..], &mut short);
-        (short.len() < length).then(|| {
-            self.buffer.truncate(start);
-            self.buffer.extend_from_slice(&short);
-            short.len()
-        })
+        let start = self.buffer.len() - length.checked_sub(PLAIN_PREFIX_BYTES)?;
+        let short = dictionary.abbreviate(&self.buffer[start..])?;
+        self.buffer.truncate(start);
+        self.buffer.extend_from_slice(&short);
+        Some(PLAIN_PREFIX_BYTES + short.len())
     }
 
     /// Takes the first frame if it is whole, and returns it with its unabbreviated bytes. One over `limit` fails
@@ -104,7 +128,8 @@ impl Frames {
             return Ok(None);
         };
         let expanded = dictionary.map(|dictionary| {
-            let expanded = dictionary.expand(body, MOST_ABBREVIATED_BYTES);
+            let parts = body.split_at_checked(PLAIN_PREFIX_BYTES);
+            let expanded = parts.and_then(|it| dictionary.expand(it, MOST_ABBREVIATED_BYTES));
             expanded.ok_or_else(|| invalid("a frame can't be expanded"))
         });
         let expanded = expanded.transpose()?;

@@ -493,13 +493,30 @@ fn a_lazy_message_waits_for_another_or_for_its_time() {
     b.send(a.id, "urgent");
     b.peers.flush(now);
     assert!(!unsent(&b));
+    (b.peers.next_chore, b.peers.acceptable) = (None, false);
+    assert_eq!(b.peers.deadline(now), None, "one that has left wakes nobody");
 
     b.peers.send(a.id, Lane::Lazy(now + hour), &"alone".to_owned(), now);
-    (b.peers.next_chore, b.peers.acceptable) = (None, false);
     assert_eq!(b.peers.deadline(now), Some(now + hour + LAZY_SLACK));
     b.peers.flush(now + hour);
     run(&mut a, &mut b, |a, _| a.heard.len() == 4);
     assert_eq!(a.heard[1..], ["first", "urgent", "alone"].map(|text| Message(b.id, text.into())));
+}
+
+#[test]
+fn the_kernel_is_asked_about_cuts_only_for_a_link_that_brings_nothing_back() {
+    let [mut a, mut b] = pair_linked_by_need();
+    let is_asked_about = |end: &End| {
+        let link = end.peers.connections.values().next().unwrap();
+        link.is_silent(end.peers.patience, link.read_at + end.peers.patience.unread / 2)
+    };
+    a.send(b.id, "question");
+    a.pass();
+    assert!(is_asked_about(&a));
+    run(&mut a, &mut b, |_, b| b.heard.len() == 3);
+    b.send(a.id, "answer");
+    run(&mut a, &mut b, |a, _| a.heard.len() == 2);
+    assert!(!is_asked_about(&a));
 }
 
 #[test]
