@@ -1,8 +1,5 @@
 # One budget of memory
 
-**This is not in the product yet.** It is [a patch](attempts/budget-of-memory.patch), since its last mend came too late for a full run of the tests. No open find
-stands against it. Before it goes in, run all of the simulator's stories, fresh seeds, its three newest mutants, and the end-to-end tests.
-
 ## The problem
 
 45,000 sleepers of 10 KB each got one message, by a job or by a timer. Three nodes grew from 60 to over 600 MiB, and with a limit of 384 MiB all were

@@ -206,6 +206,13 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
         ("tombstones", "Ended actors that still keep their counters", node.tombstones as f64),
         ("shards", "Shards that this node owns", me.map_or(0, |me| me.shards) as f64),
         ("state_bytes", "The size of the actors' last snapshots", node.state_bytes as f64),
+        ("budget_bytes", "The node's budget of memory", node.memory.budget_bytes as f64),
+        ("budget_used_bytes", "What its actors take of that", node.memory.used_bytes as f64),
+        (
+            "actors_waiting_for_memory",
+            "Actors that wait for room in it",
+            node.memory.waiting as f64,
+        ),
         ("connections", "Client connections on this node", node.connections as f64),
         ("backlog", "Messages that wait for a turn", node.backlog as f64),
         ("parked_inputs", "Inputs whose turns couldn't run", node.parked_inputs as f64),

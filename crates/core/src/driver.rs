@@ -57,6 +57,8 @@ pub enum Event {
     BytesSent(u64),
     /// For lack of time, the driver has yet to hand in mail that came this long ago. It needn't say.
     MailPutOff(Duration),
+    /// The process takes this many bytes of memory. A driver needn't say.
+    Resident(u64),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
     /// The node has read its credentials. Until this first comes it accepts every grant, and gives

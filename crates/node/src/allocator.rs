@@ -34,6 +34,14 @@ pub(crate) fn purge_in_the_background() {
     switch(c"background_thread", true);
 }
 
+/// Gives all unused pages back at once.
+#[allow(unsafe_code, reason = "jemalloc's crates have no safe call for this")]
+pub(crate) fn purge_now() {
+    let name = c"arena.0.purge".as_ptr();
+    // SAFETY: the name ends with a zero, and that call takes and returns no value.
+    unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+}
+
 #[allow(unsafe_code, reason = "jemalloc's crates have no safe call for this")]
 fn switch(name: &CStr, mut is_on: bool) {
     let (name, new) = (name.as_ptr(), (&raw mut is_on).cast());

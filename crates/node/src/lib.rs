@@ -24,6 +24,7 @@ mod allocator {
     pub(crate) fn set_thread_cache(_: bool) {}
     pub(crate) fn cache_blocks_upto(_: usize) {}
     pub(crate) fn purge_in_the_background() {}
+    pub(crate) fn purge_now() {}
 }
 mod backups;
 mod checkup;
@@ -49,6 +50,7 @@ mod logging;
 mod observer;
 mod peers;
 mod process;
+mod resident;
 mod services;
 mod shutdown;
 mod sleeper;

@@ -349,6 +349,23 @@ pub(crate) mod event_loop {
     pub(crate) const SHORTEST_GAP: Duration = ms(2);
 }
 
+/// Measuring the process's memory.
+pub(crate) mod resident {
+    use std::time::Duration;
+
+    use super::{ms, secs};
+
+    /// About how much of a game's program is in use.
+    pub(crate) const CODE_BYTES: u64 = 32 << 20;
+    /// The next look comes before the process could reach its limit, if it grew by so many bytes a second.
+    pub(crate) const FASTEST_GROWTH: f64 = 2e9;
+    /// The least and the most time between two looks.
+    pub(crate) const LOOK_GAP: (Duration, Duration) = (ms(50), secs(1));
+    /// Beyond so many eighths of the limit, freed pages go back to the system this often.
+    pub(crate) const PURGE_FROM_EIGHTHS: u64 = 5;
+    pub(crate) const PURGE_EVERY: Duration = ms(500);
+}
+
 /// The threads that run the game's code, and what happens when it hangs.
 pub(crate) mod workers {
     use std::time::Duration;

@@ -135,14 +135,21 @@ pub struct Objects {
 
 impl Objects {
     /// Starts the threads, without asking the store anything. `on_finished` must not block.
+    ///
+    /// Each thread tells `set_thread_cache` whether the allocator should give it a cache. Hundreds of short-lived
+    /// ones may read files at once, and their caches would fill a small node.
     pub fn open(
         options: Options,
+        set_thread_cache: fn(bool),
         on_finished: impl Fn(Finished) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
         let service = Arc::new(Service::new(Backend::new(options)?));
         let mut runtime = Builder::new_multi_thread();
         runtime.worker_threads(THREADS).thread_keep_alive(SPARE_THREADS_LAST);
         runtime.max_blocking_threads(MOST_SPARE_THREADS);
+        // Only the lasting threads ever park.
+        runtime.on_thread_start(move || set_thread_cache(false));
+        runtime.on_thread_park(move || set_thread_cache(true));
         let runtime = runtime.thread_name("objects").enable_all().build();
         let runtime = runtime.map_err(|why| Error::Unreachable(format!("no threads: {why}")))?;
         let threads = Threads { handle: runtime.handle().clone(), runtime: Some(runtime) };

@@ -37,6 +37,8 @@ pub struct Plan {
     pub watches: bool,
     /// Whether nodes lend their gateways to assistants, as busy ones do.
     pub lends_gateways: bool,
+    /// Whether the nodes hear that their memory is all but used up, for as long as the storm lasts.
+    pub is_short_of_memory: bool,
     /// The pool from which each node grants its links credit. Without one, mail needs none.
     pub link_pool_bytes: Option<usize>,
     /// The mean time between a player's bursts of messages.
@@ -157,6 +159,13 @@ impl Plan {
             let least = if plan.is_gentle() { 512 << 10 } else { 64 << 10 };
             plan.link_pool_bytes = Some(pick(rng, &[least, least, 512 << 10, 32 << 20]));
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x6d65_6d6f);
+        if !plan.heavy && rng.u8(..3) == 0 {
+            // All actors fit into that, and only a few into what a shortage leaves of it.
+            plan.config.budget_bytes = 2 << 20;
+            plan.config.tuning.memory.parts_of_least_budget = pick(rng, &[64, 256, 256, 512]);
+            plan.is_short_of_memory = !plan.is_gentle() && plan.lasting().is_empty();
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.
@@ -181,6 +190,7 @@ impl Plan {
             real_time: RealTime::default(),
             watches: false,
             lends_gateways: false,
+            is_short_of_memory: false,
             link_pool_bytes: None,
             think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,
             latency: pick(rng, &[50, 300, 1_000, 4_000]),

@@ -60,11 +60,17 @@ impl Actor {
             runtime.letters.age_closed(setup, 1, ageing.time);
         }
         let may_sleep = ageing.is_idle && !runtime.sessions.any_open();
-        let idle = runtime.letters.sweep(if may_sleep { 0 } else { setup.sweeps_to_expire });
-        self.mailbox.from_within.extend(idle.into_iter().map(Input::CloseStream));
+        let sweeps = if may_sleep { 0 } else { setup.sweeps_to_expire + 1 };
+        runtime.letters.sweep();
+        self.close_streams_idle_for(sweeps);
         if self.mailbox.is_unused() {
             self.mailbox = Default::default();
         }
+    }
+
+    pub(super) fn close_streams_idle_for(&mut self, sweeps: u32) {
+        let idle = self.runtime.letters.receivers_idle_for(sweeps);
+        self.mailbox.from_within.extend(idle.map(Input::CloseStream));
     }
 
     /// The player of each session that counts against one.

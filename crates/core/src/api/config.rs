@@ -11,6 +11,7 @@ use super::front::Layout;
 use super::tuning::Tuning;
 use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
 use super::tuning::limits::MAX_RUNTIME_BYTES;
+use super::tuning::memory::BUDGET_PARTS;
 use crate::api::tuning::log::{PIECE_BYTES, UNCOMMITTED_BYTES};
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
 use crate::version::Versions;
@@ -198,6 +199,8 @@ pub struct Config {
     pub workers: usize,
     /// The memory that the node may use. Its limits on states and buffers are parts of this.
     pub memory_bytes: u64,
+    /// What its actors may take of that, in saved bytes, before no more are woken or created.
+    pub budget_bytes: u64,
     /// The size of the awake actors' states, as saved, beyond which a node takes no more from
     /// others.
     pub max_state_bytes: u64,
@@ -290,6 +293,16 @@ impl Config {
         (full as u128 * u128::from(memory)).div_ceil(MEMORY_FOR_FULL_POOLS.into()) as usize
     }
 
+    /// One of the [`BUDGET_PARTS`].
+    pub(crate) fn budget_part(&self) -> u64 {
+        self.budget_bytes.div_ceil(BUDGET_PARTS)
+    }
+
+    /// The room for idle actors that were used only once.
+    pub(crate) fn idle_bytes(&self) -> u64 {
+        self.max_idle_bytes.min(self.budget_part())
+    }
+
     /// What all of the node's actors may retain of unconfirmed pushes, and again of answers.
     pub fn retention_pool_bytes(&self) -> usize {
         (self.memory_bytes / MEMORY_PARTS_FOR_RETENTION) as usize
@@ -343,6 +356,7 @@ impl Default for Config {
             fresh_address_key: AddressKey(0),
             workers: 2,
             memory_bytes: 8 << 30,
+            budget_bytes: u64::MAX,
             max_state_bytes: u64::MAX,
             max_connections: u64::MAX,
             sleep_after: Duration::from_secs(30),

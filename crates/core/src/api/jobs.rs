@@ -10,6 +10,9 @@ pub const JOBS: &str = "decant.jobs";
 /// Its key.
 pub const KEY: &str = "all";
 
+/// The kind of the actors among which a run is divided.
+pub const PART: &str = "decant.part";
+
 /// Starts a job, which sends one message to every actor of a kind. It may be repeated.
 #[data]
 pub struct OrderJob {

@@ -136,6 +136,32 @@ pub enum Reply {
     LastAlive(Option<u64>),
 }
 
+/// A node's budget of memory. It counts actors by their saved size.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryStatus {
+    /// The size at which no more actors are woken or created.
+    pub budget_bytes: u64,
+    /// What its actors take of that, with those that are being fetched.
+    pub used_bytes: u64,
+    /// Whether so little is left that timers, jobs and imports get no more.
+    pub is_short: bool,
+    /// How many actors wait for room.
+    pub waiting: u64,
+    /// How many of those a client waits for.
+    pub waiting_for_players: u64,
+}
+
+/// What a test needs to check a node's budget.
+#[derive(Debug, Clone, Default)]
+pub struct MemoryAudit {
+    /// The same as [`MemoryStatus::used_bytes`].
+    pub counted_bytes: u64,
+    /// What a look at each actor finds in its place.
+    pub found_bytes: u64,
+    /// The actors whose images are being fetched, with what they count for.
+    pub fetching: Vec<(crate::ids::ActorId, u64)>,
+}
+
 /// Why a [`Command`] was not carried out.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case", tag = "refusal", content = "detail")]
@@ -380,6 +406,9 @@ pub struct NodeStatus {
     pub tombstones: u64,
     /// The size of the images of those that are awake.
     pub state_bytes: u64,
+    /// How much of its budget of memory is used.
+    #[serde(default)]
+    pub memory: MemoryStatus,
     /// How many cores its actors keep busy, as measured over the last few seconds.
     #[serde(default)]
     pub cpu: f64,

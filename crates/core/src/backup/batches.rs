@@ -32,7 +32,7 @@ impl Batches {
 
     /// Works on the next batch.
     pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) {
-        self.is_gathered = self.gather(budget);
+        self.is_gathered = self.gather(BATCH_BYTES.min(cx.config.budget_part() as usize), budget);
         if self.is_gathered { self.fetcher.advance(cx) } else { cx.wake_now() }
     }
 
@@ -46,9 +46,9 @@ impl Batches {
     }
 
     /// Returns whether the batch is complete.
-    fn gather(&mut self, budget: Budget) -> bool {
+    fn gather(&mut self, most_bytes: usize, budget: Budget) -> bool {
         while self.batch.len() < BATCH_ACTORS
-            && self.batch_bytes < BATCH_BYTES
+            && self.batch_bytes < most_bytes
             && let Some(range) = self.left.pop()
         {
             let Some(parcel) = self.state.first_in(range) else { continue };

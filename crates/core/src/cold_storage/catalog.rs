@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::api::tuning::memory::ROW_BYTES;
 use crate::api::tuning::snapshots::{ROWS_PER_GROWTH, ROWS_PER_PAGE};
 use crate::ids::{ActorId, Range};
 use crate::object_layout::{Extent, ObjectId, Place, Wake};
@@ -45,6 +46,11 @@ struct Objects {
 impl Catalog {
     pub(crate) fn len(&self) -> usize {
         self.len
+    }
+
+    /// What it counts for in the node's budget.
+    pub(crate) fn weight(&self) -> u64 {
+        self.len as u64 * ROW_BYTES.0 + self.sleeps.len() as u64 * ROW_BYTES.1
     }
 
     pub(crate) fn contains(&self, actor: ActorId) -> bool {

@@ -30,8 +30,6 @@ pub(crate) struct Fetcher {
     errand: Errand,
     /// Whether it fetches only the first bytes of extents, so that checksums can't be verified.
     peeks: bool,
-    /// Whether it makes no new request for now.
-    pub(crate) is_paused: bool,
     unasked: Wanted,
     /// The extents that are yet to be asked for, of the actors that nobody waits for.
     ahead: BTreeMap<ActorId, Vec<Extent>>,
@@ -49,7 +47,6 @@ impl Fetcher {
         Self {
             errand,
             peeks: false,
-            is_paused: false,
             unasked: Wanted::new(),
             ahead: BTreeMap::new(),
             is_behind: TrueSince::default(),
@@ -115,17 +112,20 @@ impl Fetcher {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
+        self.advance_upto(cx, GETS_AT_ONCE);
+    }
+
+    /// Has no more than `most` requests under way for those that are waited for. Returns how many it has.
+    pub(crate) fn advance_upto(&mut self, cx: &mut Context, most: usize) -> usize {
         self.take_replies(cx);
-        if self.is_paused {
-            return;
-        }
         // Each call of `ask` sorts all that waits, so a long queue waits for many free requests.
-        let is_short = self.getting.len() + self.unasked.len() <= GETS_AT_ONCE;
-        if !self.unasked.is_empty() && (is_short || self.getting.len() <= GETS_AT_ONCE / 2) {
+        let is_short = self.getting.len() + self.unasked.len() <= most;
+        if !self.unasked.is_empty() && (is_short || self.getting.len() < most.div_ceil(2)) {
             let wanted = std::mem::take(&mut self.unasked);
-            self.unasked = self.ask(cx, wanted, GETS_AT_ONCE);
+            self.unasked = self.ask(cx, wanted, most);
         }
         self.ask_ahead(cx);
+        self.getting.len()
     }
 
     fn take_replies(&mut self, cx: &mut Context) {
@@ -184,9 +184,11 @@ impl Fetcher {
             self.gathering.contains_key(&actor) && !self.unreadable.keeps(extent, actor)
         });
         wanted.sort_unstable();
+        // The gaps that are read along take memory too.
+        let longest = JOINED_BYTES.min(cx.config.budget_part() / GETS_AT_ONCE as u64);
         let mut gets: Vec<Wanted> = Vec::new();
         for (extent, actor) in wanted.drain(..) {
-            match gets.last_mut().filter(|get| can_join(get, extent)) {
+            match gets.last_mut().filter(|get| can_join(get, extent, longest)) {
                 Some(get) => get.push((extent, actor)),
                 None => gets.push(vec![(extent, actor)]),
             }
@@ -227,10 +229,10 @@ fn span(get: &Wanted) -> std::ops::Range<u64> {
     get[0].0.offset.into()..get[get.len() - 1].0.end()
 }
 
-fn can_join(get: &Wanted, next: Extent) -> bool {
+fn can_join(get: &Wanted, next: Extent, longest: u64) -> bool {
     get[0].0.object == next.object
         && u64::from(next.offset) <= span(get).end + GAP_BYTES
-        && next.end() <= span(get).start + JOINED_BYTES
+        && next.end() <= span(get).start + longest
 }
 
 fn lane_for(reply: &Option<ObjectReply>) -> Lane {

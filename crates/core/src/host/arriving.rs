@@ -105,6 +105,7 @@ impl Host {
     pub(super) fn follow(&mut self, id: ActorId, entries: Bytes) {
         let arrival = self.moves.arrival_mut(id).expect("a shard opens only when all is logged");
         arrival.follow(&mut self.actors, id, entries);
+        self.actors.weigh(id);
     }
 
     /// Whether the shard's last record is in the log, so that the next may come.

@@ -3,7 +3,7 @@
 use decant_wire::{Address, Binding};
 
 use super::Host;
-use super::actors::{Slot, State};
+use super::actors::{Need, Slot, State};
 use super::shard::Shard;
 use crate::actor::{Actor, expired};
 use crate::api::aborts::Closure;
@@ -16,7 +16,7 @@ use crate::encoding::Rope;
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, Payload, Piece};
 use crate::mail::{Envelope, Expiry, Mail, News, Outgoing, Receipt, SessionMail};
-use crate::time::Instant;
+use crate::time::{Instant, WallTime};
 
 impl Host {
     /// Takes mail in, or gives it back if its shard isn't here.
@@ -71,7 +71,7 @@ impl Host {
             self.refuse_for_lost(cx, log, &envelope);
         } else {
             if !slot.image.is_loaded() {
-                self.storage.hurry(id);
+                self.storage.line_up(&mut self.actors, id, Need::of(&envelope.mail));
             }
             if let Mail::EffectDone { effect, .. } = envelope.mail {
                 self.effects.note_delivery(cx, (id, effect));
@@ -100,6 +100,10 @@ impl Host {
                 return false;
             }
             Mail::Views(_) => return false,
+            // It waits at its writer, which sends it again.
+            mail if !self.storage.has_place_in_line(cx, &self.actors, Need::of(mail)) => {
+                return false;
+            }
             _ if !is_in_vain && self.storage.wake(&mut self.actors, id) => {}
             // Nothing else bounds the batch of a log that can't commit. Its sender will repeat it.
             Mail::Join { .. } | Mail::Letter { .. } if !log.has_room() && !log.has_lease(cx) => {
@@ -170,7 +174,7 @@ impl Host {
     }
 
     pub(super) fn ring_alarms(&mut self, cx: &mut Context) {
-        while let Some(id) = self.actors.pop_alarm(cx.clock.time()) {
+        while let Some(id) = self.actors.pop_alarm(cx.clock.time(), self.storage.takes_timers()) {
             let slept =
                 self.actors.agenda.sweeps_slept(id).filter(|_| self.actors.get(id).is_none());
             match slept.and_then(|sweeps| self.setup.time_to_forget(sweeps)) {
@@ -191,7 +195,14 @@ impl Host {
     pub(super) fn ring_overdue_alarms(&mut self) {
         let running = self.shards.iter().filter(|shard| shard.takes_turns());
         let due = running.flat_map(|it| self.actors.agenda.take_overdue(it.record().range));
-        due.collect::<Vec<_>>().into_iter().for_each(|id| self.ring(id));
+        for id in due.collect::<Vec<_>>() {
+            let has_parked = self.actors.agenda.parked(Range::only(id)).next().is_some();
+            if self.actors.get(id).is_some() || has_parked || self.storage.takes_timers() {
+                self.ring(id);
+            } else {
+                self.actors.agenda.snooze(id, WallTime::default());
+            }
+        }
     }
 
     /// Has the actor visited, as soon as its shard runs.
@@ -200,6 +211,9 @@ impl Host {
             self.actors.agenda.put_off(id);
         } else if self.storage.wake(&mut self.actors, id) {
             self.actors.make_ready(id);
+            if self.actors.get(id).is_some_and(|slot| !slot.image.is_loaded()) {
+                self.storage.line_up(&mut self.actors, id, Need::Timer);
+            }
         }
     }
 

@@ -70,7 +70,7 @@ impl Host {
             return Some(envelope);
         };
         let outputs = actor.take_relief(&self.setup, envelope, cx.clock.time());
-        if actor.is_due_a_look() {
+        if actor.is_due_a_look() || actor.waiting() > 0 {
             self.actors.make_ready(id);
         }
         self.finish_in_place(cx, log, id, outputs);

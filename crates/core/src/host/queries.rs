@@ -8,6 +8,7 @@ use super::shard::Gate;
 use super::shard::Shard;
 use crate::actor::Setup;
 use crate::api::aborts::Closure;
+use crate::api::operator::{MemoryAudit, MemoryStatus};
 use crate::api::work::Quarantined;
 use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
@@ -97,7 +98,8 @@ impl Host {
     }
 
     pub(crate) fn next_alarm(&self, cx: &Context) -> Instant {
-        self.actors.agenda.next_alarm().map_or(Instant::NEVER, |it| cx.clock.when(it))
+        let next = self.actors.agenda.next_alarm(self.storage.takes_timers());
+        next.map_or(Instant::NEVER, |it| cx.clock.when(it))
     }
 
     /// Whether more turns will be logged within a moment.
@@ -151,6 +153,22 @@ impl Host {
     pub(crate) fn load(&self) -> Load {
         let ranges = self.shards().map(|it| it.record().range).chain(self.moves.arriving());
         ranges.fold(Load::default(), |sum, range| sum + self.load_in(range))
+    }
+
+    pub(crate) fn memory_status(&self, cx: &Context) -> MemoryStatus {
+        self.storage.memory_status(cx, &self.actors)
+    }
+
+    pub(crate) fn audit_memory(&self) -> MemoryAudit {
+        let counted_bytes = self.storage.used_bytes(&self.actors);
+        let fetching = self.actors.blocked_by(Obstacle::Fetching);
+        let size = |id| Some((id, self.actors.get(id).filter(|it| it.has_reserved())?.weight()));
+        MemoryAudit {
+            counted_bytes,
+            found_bytes: (counted_bytes + self.actors.weigh_all())
+                .saturating_sub(self.actors.memory.bytes),
+            fetching: fetching.filter_map(size).collect(),
+        }
     }
 
     pub(crate) fn setup(&self) -> &Arc<Setup> {

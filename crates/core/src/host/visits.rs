@@ -12,6 +12,7 @@ use crate::actor::{Chores, Interim, Report, Terms, Visit};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
 use crate::api::operator::Notice;
+use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::api::tuning::turns::{LARGE_BYTES, START_WITHIN};
 use crate::api::warning::Warning;
 use crate::api::work::{Caller, JobId, Lane};
@@ -64,8 +65,11 @@ impl Host {
             Some(Obstacle::Move)
         } else if !may_run {
             Some(Obstacle::Log)
-        } else if slot.is_new() && self.storage.is_overcrowded(cx) && self.shards.is_at_home(id) {
-            Some(Obstacle::Crowding)
+        } else if slot.is_new()
+            && !self.storage.has_room(cx, &self.actors, slot.need())
+            && self.shards.is_at_home(id)
+        {
+            Some(Obstacle::Birth(slot.need()))
         } else if self.outflow.holds_up(&slot.audience) && !self.shards.is_closing(id) {
             Some(Obstacle::Outflow)
         } else {
@@ -219,6 +223,9 @@ impl Host {
         }
         self.scheduler.charge(&mut slot.usage, running);
         self.storage.note_use(cx, slot, &report);
+        if slot.is_incoming() && !awaits_its_timer(cx, &report) {
+            self.actors.end_incoming(id);
+        }
         self.log_part(cx, log, id, Part::Report(report));
     }
 
@@ -360,4 +367,10 @@ impl Host {
         let jobs: Vec<_> = self.scheduler.running_in(range).map(|(job, _)| job).collect();
         jobs.into_iter().for_each(|job| self.give_up(job));
     }
+}
+
+/// Whether the actor was woken ahead of a timer that has yet to fire.
+fn awaits_its_timer(cx: &Context, report: &Report) -> bool {
+    let alarm = report.actor.as_ref().and_then(|actor| actor.alarm());
+    report.handlers == 0 && alarm.is_some_and(|due| due <= cx.clock.time() + WAKE_EARLY)
 }

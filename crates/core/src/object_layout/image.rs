@@ -183,6 +183,10 @@ impl Image {
         stored.place.extents().take(count).collect()
     }
 
+    pub(crate) fn missing_bytes(&self) -> u64 {
+        self.missing().iter().map(|extent| u64::from(extent.len)).sum()
+    }
+
     /// Whether the store lacks any of it.
     pub(crate) fn is_dirty(&self) -> bool {
         self.stored.as_ref().is_none_or(|stored| stored.len < self.entry_bytes())

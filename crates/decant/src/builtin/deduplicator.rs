@@ -232,6 +232,9 @@ impl Deduplicator {
         // A letter that its receiver can't read would wait there for another release.
         cx.game().check(to.kind(), (&name, &body), from)?;
         self.forget_old_beginnings(cx.now());
+        if key.is_some() {
+            self.check_memory(cx)?;
+        }
         self.check_room(client, &to, key.is_some())?;
         let (backend, letter) = (client.backend, Forwarded::seal(session, client, body));
         if let Some(key) = &key {
@@ -268,6 +271,7 @@ impl Deduplicator {
         outcome: Outcome,
         cx: &Context<Self>,
     ) -> Result<Outcome, Failure> {
+        self.check_memory(cx)?;
         self.check_room_for_key(cx.client().is_some_and(|it| it.backend))?;
         let fingerprint = call.key.as_ref().map_or(0, |it| it.fingerprint);
         let (digest, progress) = (Some(digest_of(call)), Progress::Running(Vec::new()));
@@ -313,6 +317,15 @@ impl Deduplicator {
     /// Calls that wait at a stopped actor must not keep the player from all others.
     fn forget_old_beginnings(&mut self, now: SystemTime) {
         self.begun.retain(|_, began| now < *began + RUNNING_KEY_COUNTS_FOR);
+    }
+
+    /// Whether the node's budget of memory has room for another of a backend's keys.
+    fn check_memory(&self, cx: &Context<Self>) -> Result<(), Failure> {
+        if cx.client().is_some_and(|it| it.backend) && self.receipt_bytes >= cx.room_to_keep {
+            let reason = "the node has no memory left for the answers of calls with new keys";
+            return Err(Failure::new(Code::Limited, reason));
+        }
+        Ok(())
     }
 
     fn check_room_for_key(&self, is_backend: bool) -> Result<(), Failure> {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use decant_core::api::jobs::Progress;
+use decant_core::api::jobs::{PART, Progress};
 use decant_core::api::listing::{ListKind, Listed};
 use decant_core::api::once::{ONCE, ran_before};
 use decant_core::api::tuning::calls::{JOB_PARTS, JOB_PATIENCE_REPORTS, JOB_REPORT, JOB_WINDOW};
@@ -76,7 +76,7 @@ message!(Tick, "tick");
 const ANSWER: &str = "answer";
 
 impl Actor for Part {
-    const KIND: &str = "decant.part";
+    const KIND: &str = PART;
     const CREATE: Create = Create::OnlyBy(&[Begin::NAME]);
 
     fn register(inbox: &mut Inbox<Self>) {

@@ -53,8 +53,9 @@ impl SnapshotStore {
             metrics.observe_object_request(kind, result.as_ref().err(), bytes, took);
             inbox.post(Input::Event(Event::Object(id, result)));
         };
-        let objects = Objects::open(config.snapshots.options()?, report)
-            .map_err(|why| ConfigError::key("snapshots.url", why))?;
+        let objects =
+            Objects::open(config.snapshots.options()?, crate::allocator::set_thread_cache, report)
+                .map_err(|why| ConfigError::key("snapshots.url", why))?;
         let note_path = config.data_dir.join(NOTE_FILE);
         let note = fs::read(&note_path).ok().and_then(|text| serde_json::from_slice(&text).ok());
         let note = note.filter(|note: &Note| note.address == objects.address());

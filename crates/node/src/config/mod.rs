@@ -21,6 +21,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use decant_core::api::tuning::memory::BYTES_PER_SAVED_BYTE;
 use decant_core::version::{Version, Versions};
 use decant_directory::{EtcdOptions, EtcdTls};
 pub use forwarder::ForwarderConfig;
@@ -256,6 +257,8 @@ impl Config {
             .map(u64::from)
             .or_else(|| memory::available(Path::new("/")))
             .unwrap_or(protocol.memory_bytes);
+        let usual_budget = memory_bytes.div_ceil(BYTES_PER_SAVED_BYTE);
+        let max_state_bytes = self.max_state_bytes.map_or(usual_budget, u64::from);
         decant_core::api::config::Config {
             doors: doors.unwrap_or_default(),
             front: front.map(front::Front::layout),
@@ -264,8 +267,8 @@ impl Config {
                 .or(std::thread::available_parallelism().ok())
                 .map_or(2, usize::from),
             memory_bytes,
-            // An awake actor is in memory both as saved bytes and as the game's structs.
-            max_state_bytes: self.max_state_bytes.map_or(memory_bytes / 3, u64::from),
+            budget_bytes: max_state_bytes.max(usual_budget),
+            max_state_bytes,
             access: self.limits.access(),
             balancer: self
                 .balancer

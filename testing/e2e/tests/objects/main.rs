@@ -29,7 +29,7 @@ impl Client {
     /// One that has asked the store nothing yet.
     fn stranger(options: Options) -> Self {
         let (sender, finished) = mpsc::channel();
-        let objects = Objects::open(options, move |it| drop(sender.send(it))).unwrap();
+        let objects = Objects::open(options, drop, move |it| drop(sender.send(it))).unwrap();
         Self { objects, finished }
     }
 

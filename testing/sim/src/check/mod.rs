@@ -2,6 +2,7 @@
 
 mod actors;
 mod backlogs;
+mod budget;
 mod channels;
 pub(crate) mod grants;
 mod history;
@@ -11,6 +12,7 @@ mod rewinds;
 
 pub(crate) use actors::check_actors;
 pub(crate) use backlogs::check_backlogs;
+pub(crate) use budget::check_budget;
 pub(crate) use channels::{ChannelLog, Heard, check_channels};
 pub(crate) use history::{History, Input, Record, TurnId};
 pub(crate) use parked::Leftovers;

@@ -648,7 +648,7 @@ fn new_actors_come_no_faster_than_a_slow_store_takes_the_idle_ones() {
     tell_with(
         |plan| {
             plan.config.sleep_after = Config::default().sleep_after;
-            (plan.config.max_idle_bytes, plan.actors) = (30_000, 90);
+            (plan.config.budget_bytes, plan.actors) = (240_000, 90);
         },
         |world| {
             let actors = (0..90).filter(|actor| actor % 3 != 2);

@@ -20,7 +20,7 @@ use super::disk::Reads;
 use super::watch::Watch;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
-use crate::check::{Input, Record, Verdict, ensure};
+use crate::check::{Input, Record, Verdict, check_budget, ensure};
 use crate::faults::Fault;
 use crate::game::{CHANGED_KIND, Note, Witness};
 use crate::lasting::Handicap;
@@ -85,6 +85,8 @@ pub(crate) struct Process {
     inbox: VecDeque<Event>,
     wake_at: Micros,
     last_pass: Micros,
+    /// Its budget of memory, as it must be by what the node has heard.
+    budget_bytes: u64,
 }
 
 /// How a process ends.
@@ -201,8 +203,18 @@ impl World {
             node.inherit_cordon();
         }
         let (watch, inbox, wake_at) = (Watch::default(), VecDeque::new(), Micros::MAX);
-        self.machines[host].process =
-            Some(Process { id, upgraded, watch, node, uptime, inbox, wake_at, last_pass: 0 });
+        let (last_pass, budget_bytes) = (0, self.plan.config.budget_bytes);
+        self.machines[host].process = Some(Process {
+            id,
+            upgraded,
+            watch,
+            node,
+            uptime,
+            inbox,
+            wake_at,
+            last_pass,
+            budget_bytes,
+        });
         self.hosts.insert(id, host);
         self.stop_refusing(host);
         self.note(|| format!("n{host} starts as {id}"));
@@ -300,6 +312,17 @@ impl World {
         }
     }
 
+    /// Tells a node when a shortage of memory begins or ends.
+    fn report_memory(&self, process: &mut Process, now: Now) {
+        let usual = self.plan.config.budget_bytes;
+        let is_short = self.plan.is_short_of_memory && self.storming;
+        if is_short != (process.budget_bytes < usual) {
+            let least = usual / self.plan.config.tuning.memory.parts_of_least_budget;
+            process.budget_bytes = if is_short { least } else { usual + usual / 2 };
+            process.node.handle(now, Event::Resident(if is_short { u64::MAX } else { 0 }));
+        }
+    }
+
     /// One pass of the event loop.
     pub(super) fn wake(&mut self, host: Host) -> Verdict {
         let time = self.now();
@@ -329,7 +352,14 @@ impl World {
         if self.slowness_of(host).has_no_time {
             turns = 0;
         }
+        self.report_memory(&mut process, began);
+        // Without a limit only the count can be wrong, and it would stay so.
+        let is_audited = process.budget_bytes < u64::MAX || time / SECOND > (time - since) / SECOND;
+        let before = is_audited.then(|| process.node.audit_memory());
         process.node.advance(now, &mut || turns.checked_sub(1).map(|left| turns = left).is_some());
+        if let Some(before) = before {
+            check_budget(process.budget_bytes, &before, &process.node.audit_memory())?;
+        }
         actions.extend(std::iter::from_fn(|| process.node.poll_action()));
         let mut deadline = process.node.deadline().0.saturating_add_signed(-process.uptime);
         if self.plan.lends_gateways

@@ -185,6 +185,7 @@ pub(in crate::actor) fn admit_before_the_end(
             backlogged: &[],
             refused_by: &Default::default(),
             is_last_call: true,
+            room_to_keep: run.runner.setup.room_to_keep,
             missed_firings: 0,
             random: run.random.fork(),
             outputs: Vec::new(),

@@ -352,15 +352,27 @@ impl Letters {
         }
     }
 
-    /// Ages the open streams by a sweep, and returns the receivers of those that have been idle for
-    /// `idle_for` sweeps.
-    pub(in crate::actor) fn sweep(&mut self, idle_for: u32) -> Vec<ActorId> {
+    /// Ages the open streams by a sweep.
+    pub(in crate::actor) fn sweep(&mut self) {
         if self.is_empty() {
             (self.inlets, self.outlets, self.large) = Default::default();
         }
         self.outlets.values_mut().for_each(|outlet| outlet.idle_sweeps += 1);
-        let idle = self.outlets.iter().filter(|(_, it)| it.idle_sweeps > idle_for && !it.closed);
-        idle.map(|((receiver, _), _)| *receiver).collect()
+    }
+
+    /// The receivers of the open streams that have been idle for at least so many sweeps.
+    pub(in crate::actor) fn receivers_idle_for(
+        &self,
+        sweeps: u32,
+    ) -> impl Iterator<Item = ActorId> {
+        let idle =
+            self.outlets.iter().filter(move |(_, it)| it.idle_sweeps >= sweeps && !it.closed);
+        idle.map(|((receiver, _), _)| *receiver)
+    }
+
+    /// Whether this stream leads to one of the game's actors, and not to one of Decant's own.
+    pub(in crate::actor) fn leads_into_the_game(&self, id: OutletId) -> bool {
+        self.outlets.get(&id).is_some_and(|it| !it.to.kind().starts_with(Address::RESERVED))
     }
 
     /// Whether there is an open stream to `receiver`, and all on it is acknowledged.

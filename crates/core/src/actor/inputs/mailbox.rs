@@ -21,6 +21,7 @@ use crate::actor::turns::turn::{Entry, Input};
 use crate::actor::{Actor, Report, Setup};
 use crate::api::client::Presence;
 use crate::api::errors::{Halt, went_back};
+use crate::api::jobs::PART;
 use crate::api::tuning::credit::{PLAYER_WINDOW_BYTES, RESENDS_PER_VISIT};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, Generation, NodeId, SessionId};
@@ -298,6 +299,10 @@ impl Actor {
             }
             Mail::LettersRan { by, stream, upto } => {
                 letters.acknowledge(&mut post, (by, stream), upto);
+                // A job writes to each actor once. A later goodbye would wake all of them again.
+                if post.me.as_str().starts_with(PART) && letters.leads_into_the_game((by, stream)) {
+                    self.mailbox.from_within.extend([Input::CloseStream(by)]);
+                }
             }
             Mail::LettersWanted { by, stream, after, at } => {
                 letters.note_time(at);

@@ -230,6 +230,7 @@ impl Actor {
             generation: run.generation,
             backlogged: &backlogged,
             is_last_call,
+            room_to_keep: setup.room_to_keep,
             refused_by,
             missed_firings: runtime.missed_firings(&input, time),
             random: fastrand::Rng::with_seed(seed),

@@ -121,7 +121,7 @@ pub(crate) struct Chores {
     pub(crate) knows_holders: bool,
     /// Only look for clients that are away or in doubt, as a sweep would.
     pub(crate) roll_call: bool,
-    /// Free the instance if it is quick to load, and close the streams if nothing else keeps the
+    /// Free the instance if it is quick to load or has its snapshot now, and close the streams if nothing else keeps the
     /// actor awake.
     pub(crate) rest: bool,
     /// Load the state now, to see whether this version of the game can.
@@ -185,7 +185,7 @@ pub(crate) struct Report {
     pub(crate) sessions: Vec<SubjectId>,
     /// How many joins were refused because their players have too many sessions.
     pub(crate) refused_joins: u32,
-    /// If a handler ran on an actor that was at rest, the time since its turn before.
+    /// If a handler ran on an actor that was idle, the time since its turn before.
     pub(crate) rested_for: Option<Duration>,
     pub(crate) handed_out_at: Instant,
     pub(crate) took: Duration,
@@ -411,7 +411,7 @@ impl Visit {
             actor.ask_gateways_to_reattach(run.report);
         }
         let was_halted = actor.halt().is_some();
-        let rested_for = actor.is_at_rest().then(|| time.since(actor.runtime.time));
+        let rested_for = actor.is_idle().then(|| time.since(actor.runtime.time));
         for envelope in self.mail.drain(..) {
             actor.receive(setup, envelope, run.report);
         }
@@ -429,6 +429,9 @@ impl Visit {
         }
         if (chores.roll_call || chores.sweep) && actor.halt().is_none() {
             actor.call_the_roll(run, chores.knows_holders, self.inquiry);
+        }
+        if chores.rest && !actor.runtime.sessions.any_open() && actor.halt().is_none() {
+            actor.close_streams_idle_for(0);
         }
         if chores.call_back {
             actor.runtime.sessions.call_back(None, setup, run.report);
@@ -466,7 +469,7 @@ impl Visit {
             actor.empty_mailbox();
             actor.ask_gateways_to_reattach(report);
         }
-        if self.chores.rest && actor.state.most_bytes <= SMALL_BYTES {
+        if self.chores.rest && (self.chores.snapshot || actor.state.most_bytes <= SMALL_BYTES) {
             actor.state.unload();
         }
     }

@@ -33,7 +33,7 @@ pub const WAITING_REPEATS: usize = 64;
 /// How many actors a player may call between two sweeps, since each call may create one.
 pub const ACTORS_OF_A_PLAYER: usize = 1000;
 
-/// A run of a job is divided among so many actors. Each keeps some bytes for two minutes after a message.
+/// A run of a job is divided among so many actors. Each keeps some bytes for two minutes after an answer.
 pub const JOB_PARTS: u32 = 64;
 /// How many of a part's messages are on their way at once.
 pub const JOB_WINDOW: u32 = 16;

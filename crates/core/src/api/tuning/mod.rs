@@ -28,6 +28,7 @@ pub mod limits;
 pub mod liveness;
 pub mod log;
 pub mod mail;
+pub mod memory;
 pub mod objects;
 pub mod operator;
 pub mod pace;
@@ -52,6 +53,7 @@ areas! {
     handoff: Handoff,
     health: Health,
     log: Log,
+    memory: Memory,
     objects: Objects,
     operator: Operator,
     placement: Placement,

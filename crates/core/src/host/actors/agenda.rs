@@ -13,6 +13,8 @@ use crate::time::WallTime;
 #[derive(Default)]
 pub(in crate::host) struct Agenda {
     alarms: BTreeSet<(WallTime, ActorId)>,
+    /// The sleepers' alarms are apart, since they wait while the node has no room.
+    wakeups: BTreeSet<(WallTime, ActorId)>,
     /// The actors whose alarms rang while their shards ran no turns.
     overdue: BTreeSet<ActorId>,
     /// When the alarm of each sleeper rings, if it has one.
@@ -51,7 +53,7 @@ impl Agenda {
         if let Some(due) = sleep.due {
             let rings = WallTime(due.0.saturating_sub(WAKE_EARLY.as_micros() as u64));
             self.sleepers.insert(id, rings);
-            self.alarms.insert((rings, id));
+            self.wakeups.insert((rings, id));
         }
     }
 
@@ -78,18 +80,30 @@ impl Agenda {
         count as u64
     }
 
-    /// Sets the alarm of a sleeper again, which has just rung.
+    /// Sets the alarm of a sleeper again, which has rung.
     pub(in crate::host) fn snooze(&mut self, id: ActorId, until: WallTime) {
-        self.sleepers.insert(id, until);
-        self.alarms.insert((until, id));
+        if let Some(old) = self.sleepers.insert(id, until) {
+            self.wakeups.remove(&(old, id));
+        }
+        self.wakeups.insert((until, id));
     }
 
-    pub(in crate::host) fn next_alarm(&self) -> Option<WallTime> {
-        self.alarms.first().map(|(rings, _)| *rings)
+    fn first(&self, with_sleepers: bool) -> Option<(WallTime, ActorId)> {
+        let wakeup = self.wakeups.first().filter(|_| with_sleepers);
+        self.alarms.first().into_iter().chain(wakeup).min().copied()
     }
 
-    pub(super) fn pop_due(&mut self, now: WallTime) -> Option<(WallTime, ActorId)> {
-        (self.next_alarm()? <= now).then(|| self.alarms.pop_first())?
+    pub(in crate::host) fn next_alarm(&self, with_sleepers: bool) -> Option<WallTime> {
+        self.first(with_sleepers).map(|(rings, _)| rings)
+    }
+
+    pub(super) fn pop_due(
+        &mut self,
+        now: WallTime,
+        with_sleepers: bool,
+    ) -> Option<(WallTime, ActorId)> {
+        let first = self.first(with_sleepers).filter(|(rings, _)| *rings <= now)?;
+        self.alarms.take(&first).or_else(|| self.wakeups.take(&first))
     }
 
     /// Keeps an alarm that rang while the actor's shard ran no turns.
@@ -116,13 +130,13 @@ impl Agenda {
     pub(super) fn forget_sleep(&mut self, id: ActorId) {
         self.tombstones.remove(&id);
         if let Some(rings) = self.sleepers.remove(&id) {
-            self.alarms.remove(&(rings, id));
+            self.wakeups.remove(&(rings, id));
         }
     }
 
     pub(in crate::host) fn forget(&mut self, range: Range) {
         for (id, rings) in self.sleepers.extract_if(range.ids(), |_, _| true) {
-            self.alarms.remove(&(rings, id));
+            self.wakeups.remove(&(rings, id));
         }
         self.take_overdue(range);
         self.tombstones.extract_if(range.ids(), |_, _| true).for_each(drop);

@@ -3,6 +3,7 @@
 mod agenda;
 mod credit;
 mod laggards;
+mod memory;
 mod retention;
 mod slot;
 mod spare;
@@ -18,7 +19,7 @@ use rustc_hash::FxHashMap;
 use self::agenda::Agenda;
 use self::credit::Credit;
 pub(super) use self::slot::{Slot, SnapshotJob, Stay};
-pub(super) use self::state::{Obstacle, State};
+pub(super) use self::state::{Need, Obstacle, State};
 pub(crate) use self::stopped::Stopped;
 pub(super) use self::usage::Usage;
 use super::shard::Shards;
@@ -42,6 +43,7 @@ pub(super) struct Actors {
     tombstones: BTreeSet<ActorId>,
     pub(super) agenda: Agenda,
     credit: Credit,
+    pub(super) memory: memory::Ledger,
     pub(super) retention: retention::Ledger,
     pub(super) spare: spare::Spare,
 }
@@ -89,6 +91,7 @@ impl Actors {
         if let State::Blocked(obstacle) = slot.state {
             self.blocked.insert((obstacle, id));
         }
+        self.memory.count(&mut slot);
         slot.is_tombstone = slot.is_new();
         self.tombstones.extend(slot.is_tombstone.then_some(id));
         self.by_id.insert(id, Box::new(slot));
@@ -102,6 +105,7 @@ impl Actors {
         self.tombstones.remove(&id);
         self.agenda.note(id, &mut slot.alarm, None);
         self.credit.close(&mut slot.account);
+        self.memory.close(&mut slot);
         self.retention.forget(id);
         slot
     }
@@ -118,10 +122,14 @@ impl Actors {
         let slot = self.by_id.get_mut(&id).expect("only an actor that is awake has a state");
         if let State::Blocked(obstacle) = std::mem::replace(&mut slot.state, state) {
             self.blocked.remove(&(obstacle, id));
+            self.memory.unborn -= usize::from(matches!(obstacle, Obstacle::Birth(_)));
         }
         match state {
             State::Ready => self.newly_ready.push(id),
-            State::Blocked(obstacle) => _ = self.blocked.insert((obstacle, id)),
+            State::Blocked(obstacle) => {
+                self.blocked.insert((obstacle, id));
+                self.memory.unborn += usize::from(matches!(obstacle, Obstacle::Birth(_)));
+            }
             _ => {}
         }
         slot
@@ -186,8 +194,8 @@ impl Actors {
     }
 
     /// The next actor whose alarm has rung.
-    pub(super) fn pop_alarm(&mut self, now: WallTime) -> Option<ActorId> {
-        let (due, id) = self.agenda.pop_due(now)?;
+    pub(super) fn pop_alarm(&mut self, now: WallTime, with_sleepers: bool) -> Option<ActorId> {
+        let (due, id) = self.agenda.pop_due(now, with_sleepers)?;
         if let Some(slot) = self.get_mut(id) {
             slot.alarm.take_if(|rings| *rings == due);
         }
@@ -241,6 +249,7 @@ impl Actors {
     /// Stops an actor whose image is missing or unreadable. It is never started empty.
     pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: DataError) {
         let address = self.enter(id, State::Blocked(Obstacle::Lost)).address.clone();
+        self.waive(id);
         self.credit.suspend(&mut self.by_id.get_mut(&id).expect("it is awake").account);
         self.retention.forget(id);
         let stopped = Stopped { address, why: why.into() };
@@ -260,7 +269,8 @@ impl Actors {
     /// Notes that the actor's image is in memory now.
     pub(super) fn note_loaded(&mut self, id: ActorId) -> &mut Slot {
         self.stopped.remove(&id);
-        self.enter(id, State::Idle)
+        self.enter(id, State::Idle);
+        self.weigh(id).expect("it is awake")
     }
 }
 

@@ -50,6 +50,10 @@ impl Ledger {
         }
     }
 
+    pub(in crate::host) fn bytes(&self) -> u64 {
+        (self.all.answers + self.all.pushes) as u64
+    }
+
     /// Whether it counts anything for this actor.
     pub(in crate::host) fn has(&self, id: ActorId) -> bool {
         self.actors.contains_key(&id)

@@ -3,10 +3,11 @@
 use decant_wire::Address;
 
 use super::credit::Account;
-use super::state::{Obstacle, State};
+use super::memory::Charge;
+use super::state::{Need, Obstacle, State};
 use super::usage::Usage;
 use crate::actor::{Actor, Chores, UnsavedTurns};
-use crate::api::actors::OrderedRemedy;
+use crate::api::actors::{OrderedRemedy, Remedy};
 use crate::api::tuning::actors::TIME_TO_NAME_HOLDERS;
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::api::work::JobId;
@@ -65,9 +66,10 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) usage: Usage,
     pub(in crate::host) audience: Audience,
     pub(super) account: Account,
+    pub(super) charge: Charge,
 }
 
-/// How long the actor may stay in memory. See `storage::crowding`.
+/// How long the actor may stay in memory. See `persistence::crowding`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(in crate::host) enum Stay {
     /// It has yet to become idle.
@@ -76,6 +78,8 @@ pub(in crate::host) enum Stay {
     Listed,
     /// It sleeps as soon as the store has it.
     CrowdedOut,
+    /// The same, and it has been told to close its streams, or else to take its last snapshot. It has had no turn since.
+    Shrinking,
     /// It was needed again soon after it became idle, so it may stay.
     Regular,
     /// It still sleeps, and is only here so that its image can be uploaded anew.
@@ -126,6 +130,7 @@ impl Slot {
             usage: Usage::default(),
             audience: Audience::default(),
             account: Account::default(),
+            charge: Charge::default(),
         }
     }
 
@@ -148,6 +153,21 @@ impl Slot {
 
     pub(in crate::host) fn is_asleep(&self) -> bool {
         matches!(self.stay, Stay::Asleep(_))
+    }
+
+    pub(in crate::host) fn is_crowded_out(&self) -> bool {
+        matches!(self.stay, Stay::CrowdedOut | Stay::Shrinking)
+    }
+
+    /// What it is needed in memory for, unless that is a timer.
+    pub(in crate::host) fn need(&self) -> Need {
+        match &self.remedy {
+            _ if self.is_urgent => Need::Player,
+            Some(ordered) if matches!(ordered.remedy, Remedy::Import(_)) => Need::Job,
+            Some(_) => Need::Player,
+            None if self.is_asleep() => Need::Compaction,
+            None => self.mail.envelopes().first().map_or(Need::Job, |it| Need::of(&it.mail)),
+        }
     }
 
     /// The actor, if nothing is being done with it or waits to be.

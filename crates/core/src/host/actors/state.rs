@@ -11,6 +11,9 @@
 
 use std::fmt;
 
+use crate::api::jobs::PART;
+use crate::mail::Mail;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(in crate::host) enum State {
     Idle,
@@ -28,9 +31,9 @@ pub(in crate::host) enum State {
 pub(in crate::host) enum Obstacle {
     /// Its image is in the object store, and is yet to be asked for.
     Unfetched,
+    /// The node's budget has no room for that image yet.
+    Memory(Need),
     Fetching,
-    /// The same, for one that was awake on a dead node. Crowding doesn't delay it.
-    Recovering,
     /// Its image is missing or unreadable.
     Lost,
     /// It runs no turn until an operator or another build helps it. A visit only turns its mail away.
@@ -39,17 +42,55 @@ pub(in crate::host) enum Obstacle {
     Move,
     /// The log has no lease, or is full. Or the node is about to learn the time.
     Log,
-    /// It is new, and the object store has yet to take the idle actors before it.
-    Crowding,
+    /// It is new, and the node's budget has no room for it yet.
+    Birth(Need),
     /// It makes many deliveries, and too many have yet to leave the node.
     Outflow,
+}
+
+/// What an actor is needed in memory for, the most urgent first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::host) enum Need {
+    /// A client or an operator waits for it.
+    Player,
+    /// It was awake on a dead node.
+    Recovery,
+    /// Its writer can't sleep until it has run.
+    Letter,
+    /// A job's message, or an import.
+    Job,
+    Timer,
+    Compaction,
+}
+
+impl Need {
+    pub(in crate::host) const ALL: [Self; 6] =
+        [Self::Player, Self::Recovery, Self::Letter, Self::Job, Self::Timer, Self::Compaction];
+
+    pub(in crate::host) fn of(mail: &Mail) -> Self {
+        match mail {
+            _ if mail.is_for_a_client() => Self::Player,
+            Mail::Letter { letter, .. } if letter.from.kind() != PART => Self::Letter,
+            _ => Self::Job,
+        }
+    }
+
+    /// Whether such actors come by the thousand, and mostly sleep again at once.
+    pub(in crate::host) fn is_background(self) -> bool {
+        self >= Self::Letter
+    }
+
+    /// Whether its image is read before those that are loaded ahead.
+    pub(in crate::host) fn is_awaited(self) -> bool {
+        self <= Self::Letter
+    }
 }
 
 impl State {
     /// Whether new work has the scheduler look at the actor. Without an image it has nothing to run.
     pub(super) fn heeds_work(self) -> bool {
-        use Obstacle::{Crowding, Halted, Log, Move, Outflow};
-        matches!(self, Self::Idle | Self::Blocked(Halted | Move | Log | Crowding | Outflow))
+        use Obstacle::{Birth, Halted, Log, Move, Outflow};
+        matches!(self, Self::Idle | Self::Blocked(Halted | Move | Log | Birth(_) | Outflow))
     }
 
     pub(in crate::host) fn is_in_a_visit(self) -> bool {
@@ -60,14 +101,14 @@ impl State {
 impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Unfetched | Self::Fetching | Self::Recovering => {
-                "the object store doesn't answer"
-            }
+            Self::Unfetched | Self::Fetching => "the object store doesn't answer",
             Self::Lost => "the actor's image can't be read",
             Self::Halted => "the actor is halted",
             Self::Move => "the actor is in a move that doesn't end",
             Self::Log => "the actor's node runs no turns",
-            Self::Crowding => "the object store is too slow for more new actors",
+            Self::Memory(_) | Self::Birth(_) => {
+                "the node is short of memory, or the object store is too slow for more actors"
+            }
             Self::Outflow => "the actor delivers more than its clients' nodes can take",
         })
     }

@@ -12,6 +12,7 @@ use crate::api::actors::{
 };
 use crate::api::errors::DataError;
 use crate::api::operator::{Refusal, Reply, Ticket};
+use crate::api::tuning::objects::GETS_AHEAD;
 use crate::api::tuning::operator::{ACTOR_COMMAND_TIMEOUT, PAGE_ACTORS};
 use crate::api::work::Lane;
 use crate::cold_storage::Fetcher;
@@ -19,6 +20,7 @@ use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::Rope;
 use crate::host::Host;
+use crate::host::actors::Need;
 use crate::ids::{self, ActorId, AddressKey, Range};
 use crate::jobs::{Errand, Fetched, JobResult};
 use crate::log::Log;
@@ -74,6 +76,9 @@ impl Host {
     }
 
     pub(super) fn advance_looks(&mut self, cx: &mut Context, log: &mut Log) {
+        // All parts of a job ask for pages at once. They share the reads that players can spare, the oldest first.
+        let mut free_reads = GETS_AHEAD.1;
+        self.commands.looks.sort_by_key(|look| look.deadline);
         for mut look in std::mem::take(&mut self.commands.looks) {
             match (&look.step, self.runs_here(cx, look.id)) {
                 (&Step::ToList(request), Ok(true)) => self.make_page(cx, &mut look, request),
@@ -86,7 +91,11 @@ impl Host {
                 (Step::ToShow(_), Err(refusal)) => look.step = Step::Done(Err(refusal)),
                 _ => {}
             }
-            look.fetcher.advance(cx);
+            if matches!(look.step, Step::Listing(..)) {
+                free_reads = free_reads.saturating_sub(look.fetcher.advance_upto(cx, free_reads));
+            } else {
+                look.fetcher.advance(cx);
+            }
             let outcome = match look.step {
                 Step::Done(outcome) => outcome,
                 Step::Listing(actors, next) if look.fetcher.waiting() == 0 => {
@@ -179,7 +188,7 @@ impl Host {
                     }
                 }
                 // It is waking.
-                None => return,
+                None => return self.storage.line_up(&mut self.actors, look.id, Need::Player),
             },
             (None, Some(place)) => {
                 look.fetcher.fetch(look.id, place.extents().collect());

@@ -146,7 +146,10 @@ impl Host {
             _ => {}
         }
         self.storage.wake(&mut self.actors, id);
-        self.actors.get_mut(id).expect("it is awake now").remedy = Some(ordered.clone());
+        let slot = self.actors.get_mut(id).expect("it is awake now");
+        slot.remedy = Some(ordered.clone());
+        let need = slot.need();
+        self.storage.line_up(&mut self.actors, id, need);
         self.actors.make_ready(id);
         Ok(true)
     }

@@ -130,11 +130,12 @@ impl Storage {
     pub(in crate::host) fn is_checkpoint_due(
         &self,
         cx: &Context,
-        log: &Log,
+        (log, actors): (&Log, &Actors),
         wanted_from: Option<Index>,
     ) -> bool {
         let it = &self.checkpoints;
-        let is_due = it.awaited_bytes > cx.config.max_idle_bytes
+        let is_due = it.awaited_bytes > cx.config.idle_bytes()
+            || (it.awaited_bytes > 0 && self.is_starved(cx, actors))
             || log.nears_its_limit(cx)
             || wanted_from.is_some_and(|first| log.checkpoint() < first)
             || (it.has_seen_letters

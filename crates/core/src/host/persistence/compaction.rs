@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Storage;
 use crate::context::Budget;
-use crate::host::actors::{Slot, Stay};
+use crate::host::actors::{Need, Slot, Stay};
 use crate::host::parts::Parts;
 use crate::ids::{self, ActorId, Range};
 use crate::object_layout::ObjectId;
@@ -37,6 +37,7 @@ impl Storage {
             .compaction
             .left
             .filter(|_| self.compaction.bytes < cx.config.tuning.objects.compacted_bytes)
+            .filter(|_| !self.is_anyone_in_line(Need::Compaction))
         {
             let rows: Vec<_> =
                 self.catalog.within(left).take(cx.config.tuning.snapshots.rows_per_look).collect();

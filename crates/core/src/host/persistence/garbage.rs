@@ -39,14 +39,13 @@ impl Storage {
     pub(in crate::host) fn tick(&mut self, parts: &mut Parts) {
         self.retire_released(parts.log);
         self.forget_retired(parts);
+        self.follow_pressure(parts.cx, parts.actors);
     }
 
     /// The extents that no compaction can upload anew, since some object of their actor is lost or unreadable.
     fn unloadable_extents(&self, actors: &Actors) -> Vec<(ActorId, Extent)> {
-        let fetching = [Obstacle::Fetching, Obstacle::Recovering]
-            .into_iter()
-            .flat_map(|it| actors.blocked_by(it));
-        let stuck = fetching
+        let stuck = actors
+            .blocked_by(Obstacle::Fetching)
             .filter(|id| self.fetches_in_vain(*id))
             .chain(actors.blocked_by(Obstacle::Lost));
         stuck

@@ -1,9 +1,10 @@
 //! The owner of sleep and storage: the catalog, and every image on its way to or from the object store.
 //!
 //! `checkpoints` uploads what has changed, and `snapshotting` keeps images short. An idle actor goes
-//! to `sleep`, early if there is `crowding`, and `waking` fetches it again. `compaction` and `garbage`
-//! keep the store small.
+//! to `sleep`, early if there is `crowding`, and `waking` fetches it again once `admission` has room
+//! for it. `compaction` and `garbage` keep the store small.
 
+mod admission;
 mod checkpoints;
 mod compaction;
 mod crowding;
@@ -12,6 +13,7 @@ mod sleep;
 mod snapshotting;
 mod waking;
 
+use self::admission::Admission;
 use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
 use self::crowding::Crowding;
@@ -34,6 +36,7 @@ pub(crate) struct Storage {
     fetcher: Fetcher,
     compaction: Compaction,
     crowding: Crowding,
+    admission: Admission,
 }
 
 impl Storage {
@@ -46,6 +49,7 @@ impl Storage {
             fetcher: Fetcher::new(Errand::Waking),
             compaction: Compaction::default(),
             crowding: Crowding::default(),
+            admission: Admission::default(),
         }
     }
 

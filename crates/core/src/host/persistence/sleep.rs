@@ -1,6 +1,7 @@
 //! Lets idle actors leave memory.
 
 use super::Storage;
+use crate::actor::Actor;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::Context;
 use crate::host::actors::discard_slots;
@@ -19,13 +20,17 @@ impl Slot {
         if !actor.is_at_rest() {
             let time = cx.clock.time().max(actor.time());
             let due = Some(time + cx.config.session_timeout + WAKE_EARLY);
-            let may_sleep = self.stay == Stay::CrowdedOut
-                && actor.only_remembers_letters()
-                && !actor.is_blank();
+            let may_sleep =
+                self.is_crowded_out() && actor.only_remembers_letters() && !actor.is_blank();
             return may_sleep.then_some(Wake::ToForget(Sleep { due, parked: 0, time }));
         }
-        let too_soon = cx.clock.time() + cx.config.sleep_after / 4 + WAKE_EARLY;
-        actor.alarm().is_none_or(|due| due > too_soon).then(|| actor.wake(cx.clock.time()))
+        has_time_to_sleep(cx, actor).then(|| actor.wake(cx.clock.time()))
+    }
+
+    /// Whether it could sleep, if it closed its streams of letters.
+    pub(super) fn could_sleep(&self, cx: &Context) -> bool {
+        let actor = self.idle_actor().filter(|_| !self.expects_work());
+        actor.is_some_and(|actor| actor.is_idle() && has_time_to_sleep(cx, actor))
     }
 
     /// The actor's place in the object store, if it could go to sleep without another upload.
@@ -35,6 +40,11 @@ impl Slot {
         let first = self.image.only_extent().filter(|_| is_bare)?;
         Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
     }
+}
+
+fn has_time_to_sleep(cx: &Context, actor: &Actor) -> bool {
+    let too_soon = cx.clock.time() + cx.config.sleep_after / 4 + WAKE_EARLY;
+    actor.alarm().is_none_or(|due| due > too_soon)
 }
 
 impl Storage {

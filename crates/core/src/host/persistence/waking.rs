@@ -3,7 +3,7 @@
 use super::Storage;
 use crate::api::errors::DataError;
 use crate::context::Context;
-use crate::host::actors::{Actors, Obstacle, Slot, State};
+use crate::host::actors::{Actors, Need, Obstacle, Slot};
 use crate::host::parts::Parts;
 use crate::ids::ActorId;
 use crate::jobs::Fetched;
@@ -34,34 +34,24 @@ impl Storage {
     pub(in crate::host) fn fetch(&mut self, Parts { cx, actors, shards, .. }: &mut Parts) {
         let here = actors.blocked_by(Obstacle::Unfetched).filter(|id| shards.get(*id).is_some());
         for id in here.collect::<Vec<_>>() {
-            let obstacle = match self.was_awake_when_stored(id) {
-                true => Obstacle::Recovering,
-                false => Obstacle::Fetching,
-            };
-            self.ask_for(id, actors.enter(id, State::Blocked(obstacle)));
+            let need = actors.get(id).expect("it was just listed").need();
+            self.line_up(actors, id, need);
         }
-        self.fetcher.is_paused =
-            self.is_overcrowded(cx) && actors.blocked_by(Obstacle::Recovering).next().is_none();
+        self.admit(cx, actors);
         self.fetcher.advance(cx);
     }
 
     /// Asks for what the actor's image lacks, unless that has been done.
-    pub(in crate::host) fn ask_for(&mut self, id: ActorId, slot: &Slot) {
+    pub(in crate::host) fn ask_for(&mut self, id: ActorId, slot: &Slot, need: Need) {
         let missing = slot.image.missing();
         if missing.is_empty() || self.fetcher.is_fetching(id) {
             return;
         }
-        let is_awaited = slot.is_awaited() || slot.remedy.is_some();
-        if is_awaited || self.was_awake_when_stored(id) {
+        if need.is_awaited() {
             self.fetcher.fetch(id, missing);
         } else {
             self.fetcher.fetch_ahead(id, missing);
         }
-    }
-
-    /// Notes that somebody waits for the actor now.
-    pub(in crate::host) fn hurry(&mut self, id: ActorId) {
-        self.fetcher.hurry(id);
     }
 
     /// Returns the actors whose images turned out to be lost.
@@ -73,6 +63,14 @@ impl Storage {
     ) -> Vec<(ActorId, DataError)> {
         let mut lost = Vec::new();
         for (id, extents) in self.fetcher.gather(fetched) {
+            // Any number of images may become readable at once. Those that find no room are read again later.
+            let unplanned = actors.get(id).filter(|it| !it.image.is_loaded() && !it.has_reserved());
+            if let Some(need) = unplanned.filter(|_| extents.is_ok()).map(Slot::need)
+                && !self.has_room(cx, actors, need)
+            {
+                self.join_line(actors, id, need);
+                continue;
+            }
             let Some(slot) = actors.get_mut(id).filter(|it| !it.image.is_loaded()) else {
                 continue;
             };
@@ -82,7 +80,11 @@ impl Storage {
             }
             cx.counters.fetches += 1;
             match actors.note_loaded(id) {
-                slot if slot.is_asleep() => self.upload_anew(id, slot),
+                slot if slot.is_asleep() => {
+                    self.upload_anew(id, slot);
+                    self.checkpoints.note_awaited(slot.weight());
+                    actors.end_incoming(id);
+                }
                 _ => actors.make_ready(id),
             }
         }

@@ -29,7 +29,7 @@ impl Site {
     /// Another node's way to the store.
     fn objects(&self) -> Objects {
         let options = decant_object_store::Options::Folder(self.folder.path().join("store"));
-        let objects = Objects::open(options, drop).unwrap();
+        let objects = Objects::open(options, drop, drop).unwrap();
         objects.serve(MARKER, Duration::from_secs(3600));
         objects
     }

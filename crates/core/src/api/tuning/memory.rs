@@ -1,0 +1,34 @@
+//! A node's budget of memory, and who gets how much of it.
+
+use std::time::Duration;
+
+use super::{ms, variable};
+
+variable! {
+    Memory:
+    /// The budget shrinks to no less than one part in this many of its usual size, since actors may not be what
+    /// takes the memory.
+    parts_of_least_budget: u64 = 4, drawn from 4 => 512;
+}
+
+/// An awake actor takes about this many times its saved size: as saved bytes, as the game's structs, and as their
+/// shadow. The budget counts saved bytes, so it is one part in this many of the node's memory.
+pub const BYTES_PER_SAVED_BYTE: u64 = 3;
+/// The budget follows the process's measured size, so that one part in this many of its memory stays free.
+/// It grows by half at most.
+pub(crate) const SPARE_PARTS: u64 = 8;
+/// The budget is shared out in this many parts. The last is kept for players, and the one before it for the work that
+/// others wait for. Idle actors may take one, and so may those that are on their way into memory.
+pub(crate) const BUDGET_PARTS: u64 = 16;
+/// What a row of the catalog counts for, with its share of a checkpoint's index, and what its timer adds.
+pub(crate) const ROW_BYTES: (u64, u64) = (48, 128);
+/// How many sleepers whose timers are due may wait in line. The others stay on the agenda, which takes less memory.
+pub(crate) const TIMERS_IN_LINE: usize = 256;
+/// A deduplicator keeps answers up to one part in this many of what is free for new work.
+pub(crate) const PARTS_TO_KEEP: u64 = 16;
+/// It may always keep this much, so that an operator can give orders to a full node.
+pub(crate) const LEAST_KEPT_BYTES: u64 = 16 << 10;
+/// Work that keeps to a pace is let in this often.
+pub(crate) const PACE_STEP: Duration = ms(2);
+/// Its pace is halved at each tick with pressure, and doubled after so many without.
+pub(crate) const TICKS_TO_SPEED_UP: u32 = 5;

@@ -1,0 +1,27 @@
+//! A node counts its actors' memory rightly, and fetches none once its budget is used up.
+
+use decant_core::api::operator::MemoryAudit;
+
+use super::{Verdict, ensure};
+
+/// Compares a node before and after one pass. Turns and moves may take it beyond its budget, but no fetch may begin then.
+pub(crate) fn check_budget(budget: u64, before: &MemoryAudit, after: &MemoryAudit) -> Verdict {
+    let MemoryAudit { counted_bytes, found_bytes, fetching } = after;
+    ensure!(
+        counted_bytes == found_bytes,
+        Contract,
+        "a node counts {counted_bytes} bytes of its budget, and has {found_bytes}"
+    );
+    let is_new = |id| before.fetching.iter().all(|(other, _)| *other != id);
+    let begun = fetching.iter().filter(|(id, _)| is_new(*id)).map(|(_, bytes)| *bytes);
+    // The last actor may be larger than the room that was left.
+    let Some(largest) = begun.clone().max() else { return Ok(()) };
+    let others = begun.sum::<u64>() - largest;
+    let used = (before.found_bytes + others).min(found_bytes.saturating_sub(largest));
+    ensure!(
+        used < budget,
+        Contract,
+        "a node fetched an actor with {used} of {budget} bytes in use"
+    );
+    Ok(())
+}
