@@ -1,7 +1,7 @@
 # The journal
 
 Why Decant is as it is: each problem, the options with their numbers, and what failed. The figures are those of their day;
-[benchmarks](../docs/benchmarks.md) has the latest. Read the [architecture](../docs/architecture.md) first, and then these, in this order.
+[benchmarks](../docs/benchmarks.md) has the latest. Read the [architecture](../ARCHITECTURE.md) first, and then these, in this order.
 Where a later decision has replaced an earlier one, a note in italics says so, at the top of the entry or after the passage.
 
 **The protocol**
@@ -168,6 +168,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The tests of lost data, run at the release](losses-then-and-now.md): which test fails without which fix, and how.
 - [Mended bugs](bugs/README.md): an entry for each bug that a search of the whole system found.
 - [Bugs](bugs.md): what the fault tests found, each with its regression test. *Partly superseded.*
+- [The manual](manual.md): what left `docs/`, and how we checked that no limit was lost.
 
 [`attempts/`](attempts) keeps the designs that lost, as patches.
 

@@ -817,7 +817,7 @@ These are all the runs. Except by a salvage, none lost, repeated or reordered an
     In 9171 and 531166 the recorder's silent client came back late by its own record, and was reported so. None of this shows that the bounds hold on a quiet machine.
 70. **`damage:both_indexes` saw no problem in the status. The audit was wrong.** A crashed node's recovery had read its index after 0.1 s, before that was spoiled. So `damage:one_index` could pass untested, too.
     Both now freeze the node, spoil the index, and then kill it. A second reader found this, and the priority of 69, as strict as before.
-71. **A join was closed as `expired`,** just after its actor's node had died with half of the objects hidden. That fits [a join in doubt](../docs/client-protocol.md#joins-in-doubt) at a halted actor, for which the recorder
+71. **A join was closed as `expired`,** just after its actor's node had died with half of the objects hidden. That fits [a join in doubt](../clients/README.md#joins-in-doubt) at a halted actor, for which the recorder
     makes no exception. Its Rust driver keeps no reason, so that is not proved. The join never ran.
 72. **Three messages seemed acknowledged, and had not run. The recorder was wrong,** as in 65, but for C#. The record shows that each was asked after its channel had closed, and failed at once. The driver took the next `Flush` for its ack. It now reports them as unsent.
 73. **Busy actors fell far behind on a contended machine.** `backlog` waited 7.9 and 14.4 s where 2 s are allowed, and the recorder's bursts up to 15.3 s, with one late absence. All three had four threads, always or at times,
@@ -1105,7 +1105,7 @@ The recorder gained what the new code needs. Its checker still noticed all 13 pl
 91. **Three more mistakes of the recorder.** A second person read each correction. Two were then tightened as that reader asked.
     - In 636860 it didn't uncordon two drained nodes after their restarts, so a third rightly waited for room. It now does.
     - In 828357 it took C#'s `Flush` for the acknowledgement of an ask that the library had refused on a closed channel. Such an ask must now never run, as in 87.
-    - In 342953 a join was closed as `expired` while its actor's node had just died and half of the objects were hidden. That fits a [join in doubt](../docs/client-protocol.md#joins-in-doubt), but the reason was not recorded.
+    - In 342953 a join was closed as `expired` while its actor's node had just died and half of the objects were hidden. That fits a [join in doubt](../clients/README.md#joins-in-doubt), but the reason was not recorded.
       The recorder now allows this only with that reason. It has not happened again.
 92. **The first crowd overloaded the recorder.** It began 1,300 handshakes within seconds, stalled for longer than a dial may last, and dialled again for ever. So its raw clients were stuck, late or taken for away,
     and one never came back to hear of a rewind. The libraries, in processes of their own, were still answered. With 40 dials at a time, 407953 moved 14,859 sockets.

@@ -11,7 +11,7 @@ This list and the other sections are from before the present states and flow con
 - Whether a node stored 32 MB or 2 GB of sleeping players, it drained in about 1 s. When one was killed, nobody waited over 1.9 s.
 - On a night with four kills, a frozen node and a cut network, nobody waited over 3.1 s, and no operator was needed.
 - On [200 separate machines](lab-across-machines.md) with a million streams, a lone drain took 2.7 s and delayed players no more than its control. A roll did, and 50 drains at once made
-  clients wait for seconds, and reconnect. The client libraries have since [stopped leaving slow nodes](../docs/client-protocol.md#silence), and that run has not been repeated.
+  clients wait for seconds, and reconnect. The client libraries have since [stopped leaving slow nodes](../clients/README.md#silence), and that run has not been repeated.
 - When a quarter of the fleet had 15 s to leave from behind a load balancer, it was safe after 9 s. [Machines in trouble](#machines-in-trouble) has the figures.
 - No run on this page lost, repeated or reordered a message. One [abandoned experiment](lab-across-machines.md#every-run) was counted so after its clients gave up.
 - Several goals were missed, and a message of `drain-one` costs 175 µs of CPU where the goal is 135. On [a slower machine](#on-a-slower-machine), which
@@ -91,7 +91,7 @@ The lab itself has changed since 4043d134, and that is part of any gain over ear
 
 `make build` from nothing took 105 s at 848bf932 and 216 s at b810d9e1, in one run each.
 
-Between 71aa5b0e and 3f6a3912, `drain-one` ran three times each with doors and with `--network front`, in turn. The front's cost [includes the forwarder's work on replies](../docs/lab.md).
+Between 71aa5b0e and 3f6a3912, `drain-one` ran three times each with doors and with `--network front`, in turn. The front's cost [includes the forwarder's work on replies](../testing/lab/README.md).
 
 | figure | doors | a front | goal |
 | --- | --- | --- | --- |
@@ -101,7 +101,7 @@ Between 71aa5b0e and 3f6a3912, `drain-one` ran three times each with doors and w
 ## How to read and repeat this
 
 The machine had 32 virtual cores. The nodes, etcd, the S3 server and the clients all ran on it and shared one disk, with TLS, syncs
-and every check on. The lab [does several things](../docs/lab.md#one-machine-that-stands-for-many) to make one machine behave more like many.
+and every check on. The lab [does several things](../testing/lab/README.md#one-machine-that-stands-for-many) to make one machine behave more like many.
 
 Take the longest wait of each measured player whom a drain affects. The *main number* is the 99th percentile (p99) of those waits.
 The *quiet p99* is that of all messages before the first event. Each figure in a cell is one run.

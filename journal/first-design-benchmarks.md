@@ -7,7 +7,7 @@ means that design at the commit named.
 
 Unless it says otherwise, each figure is from one machine of 32 virtual cores that also runs etcd and the clients, with TLS, syncs,
 socket moves and every check on. The *main number* is the p99, over affected players, of each one's worst delay. **Bold** marks a missed goal.
-The lab [does several things](../docs/lab.md#one-machine-that-stands-for-many) to make one machine behave more like many.
+The lab [does several things](../testing/lab/README.md#one-machine-that-stands-for-many) to make one machine behave more like many.
 
 ```sh
 make build

@@ -3,7 +3,7 @@
 *Superseded. An echo isn't the job that Decant does, so the bare servers now make each message durable and replicated. On a VM of 8 cores, with 3 servers at 20,000
 messages a second, that took 64 µs and a median of 2.3 ms in one run. Decant took 2.4 times that CPU.*
 
-What does this machine charge for a message without Decant? [`decant-lab floor`](../docs/lab.md#the-floor) timed a bare
+What does this machine charge for a message without Decant? [`decant-lab floor`](../testing/lab/README.md#the-floor) timed a bare
 TLS WebSocket echo and a bare replicated sync, and then the workload without its events.
 
 ```sh

@@ -62,4 +62,4 @@ Both were timed on a busy machine.
 ## What it costs
 
 Colyseus notes each change as it is made, and has the game add and remove what each client sees. Its time goes with the changes alone. Here `view` runs anew for each group, which can't
-forget to hide something, but costs by what it builds. So Colyseus is quicker where `view` filters a large world, and where many groups have the same view. [The benchmarks](../docs/microbenchmarks.md#views) have the figures.
+forget to hide something, but costs by what it builds. So Colyseus is quicker where `view` filters a large world, and where many groups have the same view. [The benchmarks](../testing/figures/microbenchmarks.md#views) have the figures.

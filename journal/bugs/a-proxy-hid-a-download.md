@@ -5,7 +5,7 @@
 **The cause.** The proxy had taken the whole message, so the node saw an idle socket and answered the probe with `alive`. And the client saw nothing, because a WebSocket shows nothing of a message until its end.
 Neither end could tell this from a broken path.
 
-**The fix.** Rust and C# could have counted the bytes of half a message, but a browser can't. So there is one way for all three: a `hello` can ask for [pieces](../../docs/client-protocol.md#pieces), and the clients' thread then
+**The fix.** Rust and C# could have counted the bytes of half a message, but a browser can't. So there is one way for all three: a `hello` can ask for [pieces](../../clients/README.md#pieces), and the clients' thread then
 cuts each delivery of over 8,000 bytes into messages of that size. Each is a sign of life. TLS hides a record until its end in the same way, so records now have 8 KiB at most.
 The node's own ping waits in that proxy too, and an actor would take the client for away. So a library pings once a second during a download.
 Plain clients and clients that don't ask get what they got before.

@@ -1,4 +1,4 @@
-"""The plain and the resuming client of docs/client-protocol.md.
+"""The plain and the resuming client of docs/client-protocol.md and clients/README.md.
 
 Neither drops a repeat or sorts anything. They record what they were given, and the checker judges that.
 """

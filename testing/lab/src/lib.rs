@@ -1,5 +1,5 @@
 //! The lab: real clusters on one machine, with load, faults and a checker. It sees a cluster only
-//! as clients and operators do. `docs/lab.md` is the guide.
+//! as clients and operators do. `testing/lab/README.md` is the guide.
 //!
 //! The harness starts and breaks the clusters. [`run`] plays a [`workload`] on one: the
 //! clients of `load` talk to the actors of `game`, `check` judges what they saw, and [`report`]

@@ -45,7 +45,7 @@ enum Command {
         part: Part,
         /// The workload.
         file: PathBuf,
-        /// Says which part has which address. See docs/lab.md.
+        /// Says which part has which address. See testing/lab/README.md.
         #[arg(long, value_name = "MACHINES.toml")]
         machines: PathBuf,
         /// When the warm-up starts at the earliest, in seconds since 1970.

@@ -1,4 +1,4 @@
-//! Small models of the protocol in `docs/architecture.md`, checked in every reachable state.
+//! Small models of the protocol in `ARCHITECTURE.md`, checked in every reachable state.
 //!
 //! They judge the design, and the simulator judges the code. Each model has a `Flaw` for every
 //! rule that it rests on, and the tests show that dropping the rule breaks a promise.

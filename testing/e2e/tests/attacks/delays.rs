@@ -1,5 +1,5 @@
 //! How much each sustained attack delays other players. This is a measurement for a quiet machine,
-//! so it runs only when asked for, as docs/microbenchmarks.md describes.
+//! so it runs only when asked for, as testing/figures/microbenchmarks.md describes.
 
 use std::{
     thread,

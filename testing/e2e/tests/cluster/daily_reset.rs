@@ -1,5 +1,5 @@
 //! How much a daily reset of 200,000 players delays live matches. This is a measurement for a quiet
-//! machine, so it runs only when asked for, as docs/microbenchmarks.md describes.
+//! machine, so it runs only when asked for, as testing/figures/microbenchmarks.md describes.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},

@@ -156,7 +156,7 @@ pub(super) fn time_out_dead_links(member: &Daemon) -> Result<()> {
 
 fn find_program() -> Result<PathBuf> {
     let path = Some(std::env::current_exe()?.with_file_name("garage")).filter(|it| it.is_file());
-    path.context("a replicated store needs `garage` beside this program; see docs/lab.md")
+    path.context("a replicated store needs `garage` beside this program; see testing/lab/README.md")
 }
 
 fn hex(bytes: &[u8]) -> String {

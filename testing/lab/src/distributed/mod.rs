@@ -1,4 +1,4 @@
-//! Runs a workload across separate machines. `docs/lab.md` is the guide.
+//! Runs a workload across separate machines. `testing/lab/README.md` is the guide.
 //!
 //! Each machine starts its own [`Part`] from the same files, seed and start time, and does only what
 //! the workload says of that part. The director keeps the parts in step and on one clock, orders

@@ -1,4 +1,4 @@
-//! The report's shape. `workloads/README.md` and `docs/lab.md` say what each field means.
+//! The report's shape. `workloads/README.md` and `testing/lab/README.md` say what each field means.
 #![allow(missing_docs, reason = "those two documents describe the fields")]
 
 use std::collections::BTreeMap;
