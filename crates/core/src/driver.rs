@@ -19,6 +19,7 @@ use crate::api::{backup, client, directory, disk, door, front, objects, operator
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId, Range};
 pub use crate::jobs::{Done, Job};
 pub use crate::peer::PeerMessage;
+pub use crate::peer::partition::{Instructions, Reports};
 
 /// Something that happened outside.
 #[derive(Debug)]
@@ -61,6 +62,8 @@ pub enum Event {
     Resident(u64),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
+    /// The control loop has these for the partition.
+    Instructions(Instructions),
     /// The node has read its credentials. Until this first comes it accepts every grant, and gives
     /// out no pass.
     Trust(trust::Trust),
@@ -116,6 +119,8 @@ pub enum Action {
     Work(Job),
     /// Use a client connection.
     Client(ConnectionId, client::ClientAction),
+    /// Hand these to the control loop.
+    Report(Reports),
     /// While this is on, leave players' connections unread at the start of a large message. Pausing
     /// a connection comes only after such a message, and a thousand of them would fill a node.
     HoldLargeMessages(bool),

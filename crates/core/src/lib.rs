@@ -39,6 +39,8 @@ mod mail;
 mod node;
 mod object_layout;
 mod old_log;
+mod partition;
+mod partitions;
 mod peer;
 mod placement;
 mod placer;
@@ -54,5 +56,6 @@ pub use front::{Ending as ForwarderEnding, Forwarder};
 pub use lending::{Assistant, Shift};
 pub use node::Node;
 pub use old_log::OldLog;
+pub use partition::Partition;
 
 pub use backup::Pack;

@@ -13,7 +13,7 @@ pub struct Instant(pub u64);
 pub struct WallTime(pub u64);
 
 /// Both clocks, read together.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Now {
     /// The monotonic clock.
     pub instant: Instant,

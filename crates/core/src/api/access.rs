@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::trust::KeyName;
-use crate::api::tuning::operator::BAR_LASTS;
+use crate::api::tuning::operator::{BAR_LASTS, MOST_LISTED};
 use crate::time::{Instant, WallTime};
 
 /// The limits for each of the two kinds of token. Every node applies them by itself.
@@ -200,6 +200,12 @@ pub struct ConnectionFilter {
     pub backends: bool,
     /// No more than this.
     pub most: Option<usize>,
+}
+
+impl ConnectionFilter {
+    pub(crate) fn limit(&self) -> usize {
+        self.most.unwrap_or(MOST_LISTED).min(MOST_LISTED)
+    }
 }
 
 /// One client's connection.

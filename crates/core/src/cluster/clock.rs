@@ -55,7 +55,7 @@ struct Reading {
     asked: Option<Instant>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Clock {
     /// This machine's clocks as they were last read, right or wrong.
     own: Now,
@@ -152,7 +152,7 @@ impl Clock {
         WallTime(self.time().0.saturating_sub(self.steps.as_micros() as u64))
     }
 
-    /// For a clock that only repeats another.
+    #[cfg(test)]
     pub(crate) fn set(&mut self, time: WallTime) {
         self.time = Some(time);
     }

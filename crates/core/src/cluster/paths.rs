@@ -64,6 +64,10 @@ impl Paths {
         self.doubts.get(&to).is_some_and(|it| now.since(it.silent_since()) >= DETOUR_LASTS)
     }
 
+    pub(crate) fn lost(&self, now: Instant) -> Vec<NodeId> {
+        self.doubts.keys().copied().filter(|it| self.has_lost(*it, now)).collect()
+    }
+
     /// Whether any mail of this node's goes through a third node.
     pub(crate) fn has_detours(&self) -> bool {
         self.doubts.values().any(|it| it.detour.is_some())

@@ -39,15 +39,13 @@ pub(crate) struct Routes {
     /// The ranges whose route has changed. All unacknowledged mail to them must be sent again.
     changed: Vec<(Range, Change)>,
     redirects: FxHashMap<u64, u64>,
-    /// How often the map has changed.
-    version: u64,
 }
 
 impl Default for Routes {
     fn default() -> Self {
         let mut map = RangeMap::default();
         map.insert(Range::ALL, (NodeId::default(), Generation(0)));
-        Self { map, changed: Vec::new(), redirects: FxHashMap::default(), version: 0 }
+        Self { map, changed: Vec::new(), redirects: FxHashMap::default() }
     }
 }
 
@@ -72,15 +70,17 @@ impl Routes {
         for range in older {
             self.map.insert(range, (route.owner, route.generation));
             self.changed.push((range, if is_handoff { Change::Handoff } else { Change::Loss }));
-            self.version += 1;
         }
     }
 
-    /// Makes these the same as the node's.
-    pub(crate) fn follow(&mut self, of_node: &Self) {
-        if std::mem::replace(&mut self.version, of_node.version) != of_node.version {
-            self.map = of_node.map.clone();
-        }
+    pub(crate) fn within(&self, range: Range) -> impl Iterator<Item = Route> {
+        let known = self.map.within(range);
+        known.map(|(range, (owner, generation))| Route { range, owner, generation })
+    }
+
+    /// For a partition's routes, which repeat its node's.
+    pub(crate) fn copy(&mut self, route: Route) {
+        self.map.insert(route.range, (route.owner, route.generation));
     }
 
     /// Notes that mail to or from `node` may have been lost.

@@ -267,7 +267,8 @@ impl Departure {
         } else if confirmation.is_complete() {
             let door = self.ownership.door;
             cx.notice(Notice::Info(format!("door {door} has left, with {}", self.batches)));
-            gateway.recall(cx).note_move(cx, self.target, mem::take(&mut self.disconnect_notices));
+            let kept = mem::take(&mut self.disconnect_notices);
+            gateway.with(cx, |gateway, cx| gateway.note_move(cx, self.target, kept));
             self.enter(cx, Stage::Finished);
             self.act(cx, DoorAction::Close);
         }
@@ -297,15 +298,15 @@ impl Departure {
         if cx.is_past(deadline) {
             self.retry(cx, gateway, "the target didn't restore them in time");
         } else if restored {
-            self.release(cx);
+            self.release(cx, gateway);
         } else {
             cx.wake_at(deadline);
         }
     }
 
-    fn release(&mut self, cx: &mut Context) {
+    fn release(&mut self, cx: &mut Context, gateway: &mut Gateway) {
         let sessions = self.batch.iter().filter_map(|(_, session)| session.as_ref());
-        sessions.for_each(|session| self.disconnect_notices.keep_for(cx, session));
+        gateway.with(cx, |_, cx| sessions.for_each(|it| self.disconnect_notices.keep_for(cx, it)));
         let sockets = mem::take(&mut self.batch).len();
         cx.counters.sockets_moved += sockets as u64;
         self.batches.add(sockets, self.picked_at, cx.now.instant);
@@ -348,7 +349,7 @@ impl Departure {
         let (door, target) = (self.ownership.door, cx.view.name(self.target));
         cx.warn(Warning::DoorMoveUndone { door, target, why: reason.into() });
         self.give_back(cx, gateway);
-        gateway.recall(cx).mourn(cx, mem::take(&mut self.disconnect_notices));
+        gateway.with(cx, |gateway, cx| gateway.mourn(cx, mem::take(&mut self.disconnect_notices)));
         self.enter(cx, Stage::Failed);
         // The sockets go back at once, so that players don't wait for the directory.
         self.act(cx, DoorAction::Open);
@@ -364,7 +365,7 @@ impl Departure {
                 // However late this answer is, releasing the batch now ends the players' wait
                 // soonest.
                 if !self.is_parked {
-                    self.release(cx);
+                    self.release(cx, gateway);
                 }
             }
             (Answer::NotRestored(number, reason), Stage::Sent { .. }) if number == self.number => {

@@ -15,6 +15,7 @@ use crate::driver::Action;
 use crate::ids::{ConnectionId, Generation, NodeId};
 use crate::lending::Gateway;
 use crate::load::{Deadline, Holdings};
+use crate::partition::Partition;
 use crate::peer::door::{Answer, BatchNumber};
 use crate::time::{Instant, Now, WallTime};
 
@@ -33,7 +34,7 @@ impl Source {
         let ownership =
             Ownership { door: DoorId("10.0.0.1:443".parse().unwrap()), generation: Generation(2) };
         let departure = Departure::new(&cx, ownership, NodeId(2), false);
-        Self { cx, gateway: Gateway::default(), departure, batches: 0 }
+        Self { gateway: Gateway::new(Partition::for_test(&cx)), cx, departure, batches: 0 }
     }
 
     fn diverted() -> Self {
@@ -257,7 +258,7 @@ fn a_batch_is_cut_by_its_clients_unacknowledged_messages_and_shrinks_after_a_fai
             speaks_json,
         };
         for event in [opened].into_iter().chain(frames.map(ClientEvent::Frame)) {
-            source.gateway.recall(&mut source.cx).handle(&mut source.cx, id, event);
+            source.gateway.with(&mut source.cx, |gateway, cx| gateway.handle(cx, id, event));
         }
     }
     for size in [4, 2, 1] {
@@ -265,7 +266,8 @@ fn a_batch_is_cut_by_its_clients_unacknowledged_messages_and_shrinks_after_a_fai
         assert!((0..3).any(|_| matches!(source.after_ms(1)[..], [.., DoorAction::Pick(_)])));
         source.handle(DoorEvent::Picked { connections: backends.clone(), left: 0 });
         assert_eq!(source.after_ms(0), [DoorAction::Freeze(size)]);
-        assert_eq!(source.gateway.connection_count(), 9 - size as u64);
+        let tally = source.gateway.with(&mut source.cx, |gateway, cx| gateway.tally(cx));
+        assert_eq!(tally.connections, 9 - size as u64);
         source.handle(DoorEvent::Frozen(vec![Some(Bytes::new()); size]));
         assert_eq!(source.after_ms(10_000)[0], DoorAction::Thaw);
     }

@@ -13,7 +13,7 @@ use crate::api::access::{Refused, SubjectId};
 use crate::api::operator::Notice;
 use crate::api::tuning::credit::PRICE_OF_OPENING;
 use crate::api::tuning::gateway::{BACKEND_CHANNELS, PLAYER_CHANNELS, PLAYER_JOINS, TRIAL};
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::ConnectionId;
 
 impl Gateway {
@@ -32,7 +32,7 @@ impl Gateway {
         // Matches under way go on, so resumes, handovers and the game's own servers get in.
         let is_new_login =
             !has_pass && !new.grant.backend && (new.plain || new.epoch.connection <= 1);
-        if is_new_login && let Some(wait) = cx.overload.retry_after(cx.now.instant) {
+        if is_new_login && let Some(wait) = cx.outlook.retry_after {
             send(cx, id, DoorFrame::Busy { millis: wait.as_millis() as u32 });
             let reason = format!("this node is overloaded; try another door, or again in {wait:?}");
             return Err(refusal(cx, Refused::Overloaded, Code::Unavailable, reason));
@@ -127,7 +127,7 @@ impl Gateway {
             let session = (connection.session.with_channel(channel), binding);
             self.shared.disconnect_notices.add_not_covered(
                 cx,
-                cx.view.id_of(actor),
+                cx.outlook.address_key.id_of(actor),
                 session,
                 connection.epoch,
             );

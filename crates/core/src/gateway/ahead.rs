@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::api::access::SubjectId;
 use crate::api::tuning::gateway::{CLIENTS_AHEAD_COUNT_FOR, MOST_CLIENTS_AHEAD};
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
@@ -23,22 +23,13 @@ impl ClientsAhead {
         }
     }
 
-    /// Leaves the count with the node, whose status can't ask a gateway that is lent.
-    pub(super) fn tick(&mut self, cx: &mut Context) {
+    pub(super) fn tick(&mut self, cx: &Context) {
         if cx.is_past(self.counts_until) {
             self.subjects.clear();
         }
-        cx.subjects_ahead = self.subjects.len();
     }
-}
 
-/// What the node's status says of them.
-pub(crate) fn warning(cx: &Context) -> Option<String> {
-    let count = cx.subjects_ahead;
-    (count > 0).then(|| {
-        format!(
-            "the clients of {count} subject(s) have resumed with turns that their actors lack; \
-             unless they lie, disks have gone back and lost acknowledged turns"
-        )
-    })
+    pub(super) fn count(&self) -> usize {
+        self.subjects.len()
+    }
 }

@@ -3,7 +3,7 @@
 use decant_wire::Delivery;
 
 use super::channel::ChannelState;
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::mail::News;
 
 impl ChannelState {

@@ -10,7 +10,7 @@ use decant_wire::{Binding, Code};
 use super::Connection;
 use super::channel::{ChannelState, Stage};
 use crate::api::tuning::mail::LONGEST_RESEND;
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::{ActorId, NodeId, Range, SessionId};
 use crate::mail::{Attempt, Epoch, Mail, News, Receipt, SessionMail};
 use crate::time::Instant;
@@ -190,7 +190,7 @@ impl DisconnectNotices {
             !cx.is_past(notice.forget_at)
         });
         self.moved.retain(|(_, until, _)| !cx.is_past(*until));
-        let lost = self.moved.extract_if(.., |(target, ..)| cx.view.is_dead(*target));
+        let lost = self.moved.extract_if(.., |(target, ..)| cx.dead.contains(target));
         Vec::from_iter(lost).into_iter().for_each(|(.., kept)| self.add_kept(cx, kept));
     }
 }

@@ -16,7 +16,7 @@ use super::{Connection, Gateway, unavailable};
 use crate::api::access::{Refused, SubjectId};
 use crate::api::client::Grant;
 use crate::api::tuning::gateway::TRIAL;
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::ConnectionId;
 use crate::time::Instant;
 
@@ -43,7 +43,8 @@ impl Gateway {
         if !resumes || is_too_old(cx, &new.grant) {
             return Err(expired(cx));
         }
-        if is_leaving(cx) {
+        // One trial after another would keep its drain from ending.
+        if cx.outlook.is_leaving {
             return Err(unavailable());
         }
         new.standing = Standing::Idle;
@@ -81,7 +82,7 @@ impl Gateway {
             let Some(connection) = connection.filter(|it| it.trial_ends == due) else { continue };
             match connection.standing {
                 Standing::Admitted => {}
-                Standing::Spare if !is_too_old(cx, &connection.grant) && !is_leaving(cx) => {
+                Standing::Spare if !is_too_old(cx, &connection.grant) && !cx.outlook.is_leaving => {
                     self.begin_trial(cx, id);
                 }
                 // Its resumes may be on their way, so the client must not take this for final.
@@ -119,9 +120,4 @@ impl Gateway {
 
 pub(super) fn is_too_old(cx: &Context, grant: &Grant) -> bool {
     cx.now.wall.since(grant.expires) > cx.config.access.resume_after_expiry
-}
-
-/// Such a node has no trials, or one after another would keep its drain from ending.
-fn is_leaving(cx: &Context) -> bool {
-    cx.is_cordoned() && cx.view.active().next().is_some()
 }

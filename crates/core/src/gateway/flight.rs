@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Gateway;
 use super::channel::ChannelState;
 use crate::api::tuning::pace::{OVERLOAD_SPAN, OVERLOAD_WAIT};
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::NodeId;
 use crate::time::{Instant, WallTime};
 

@@ -27,7 +27,7 @@ use crate::api::operator::Notice;
 use crate::api::tuning::credit::{
     CRAWLING_RATE, LEAST_RATE, PRICE_OF_OPENING, SUBJECTS_TO_FILL_POOL, WANTS_PER_LOOK,
 };
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::ConnectionId;
 use crate::time::Instant;
 

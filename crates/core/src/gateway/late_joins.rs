@@ -29,7 +29,7 @@ use super::{Connection, Gateway, Shared, send};
 use crate::api::tuning::gateway::{
     EXPIRY_LEEWAY, JOIN_DELAYS_PER_TIMEOUT, JOIN_REPORTS_PER_TIMEOUT,
 };
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::ConnectionId;
 use crate::mail::{Mail, News, Receipt, SessionMail};
 use crate::time::{Instant, WallTime};
@@ -313,10 +313,12 @@ mod tests {
     use super::*;
     use crate::api::client::{ClientAction, ClientEvent, Grant};
     use crate::api::config::{Config, Identity};
+    use crate::cluster::paths::Paths;
     use crate::cluster::routes::Route;
     use crate::driver::Action;
     use crate::gateway::Gateway;
     use crate::ids::{Generation, NodeId, Range};
+    use crate::peer::partition::Tick;
     use crate::time::{Now, WallTime};
 
     const ID: ConnectionId = ConnectionId(1);
@@ -324,7 +326,7 @@ mod tests {
     const OWNERS_TIME: WallTime = WallTime(1 << 40);
 
     /// A gateway with one connection, which was welcomed at second 0.
-    struct Door(Gateway, Context);
+    struct Door(Gateway, Context, Paths);
 
     fn at(second: u64) -> Now {
         Now { instant: Instant(0) + Duration::from_secs(second), wall: WallTime(60_000_000) }
@@ -337,7 +339,7 @@ mod tests {
             let (mut gateway, grant) = (Gateway::default(), Grant::unrestricted("ann".into()));
             let connection = Connection::new(&mut cx, grant, session.map(Into::into), 1);
             gateway.insert(&mut cx, ID, connection);
-            Self(gateway, cx)
+            Self(gateway, cx, Paths::default())
         }
 
         fn sent(&mut self) -> Vec<DoorFrame> {
@@ -371,6 +373,8 @@ mod tests {
         fn closes_at(&mut self, mut seconds: std::ops::Range<u64>) -> Option<u64> {
             seconds.find(|second| {
                 self.1.begin_pass(at(*second));
+                let lost = self.2.lost(self.1.now.instant);
+                self.1.begin_tick(Tick { lost, ..Tick::default() });
                 self.0.tick(&mut self.1);
                 self.sent().iter().any(|it| matches!(it, DoorFrame::Closed { .. }))
             })
@@ -502,7 +506,6 @@ mod tests {
             door.join(0, 1, None);
             let told = (1..50).filter(|second| {
                 door.1.begin_pass(at(*second));
-                door.1.paths.doubts.clear();
                 door.0.tick(&mut door.1);
                 door.sent().contains(&DoorFrame::Joining { channel: Channel(1), waited: 15_000 })
             });
@@ -513,7 +516,7 @@ mod tests {
     #[test]
     fn a_join_ages_on_from_its_repeat_and_through_a_move_while_its_owner_is_out_of_reach() {
         let mut door = Door::new(Some("phone"));
-        door.1.paths.doubt(OWNER, Instant(0));
+        door.2.doubt(OWNER, Instant(0));
         door.join(0, 1, Some(20_000));
         assert_eq!(door.closes_at(1..50), None);
         let exported = door.0.export(&door.1, ID).unwrap();
@@ -549,7 +552,7 @@ mod tests {
     #[should_panic(expected = "the join expired")]
     fn known_issue_a_repeated_join_waits_for_a_node_that_is_long_out_of_reach() {
         let mut door = Door::new(Some("phone"));
-        door.1.paths.doubt(OWNER, Instant(0));
+        door.2.doubt(OWNER, Instant(0));
         door.join(0, 1, Some(0));
         assert_eq!(door.closes_at(1..300), None, "the join expired");
     }

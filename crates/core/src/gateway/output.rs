@@ -27,7 +27,7 @@ use crate::api::tuning::credit::{
     CHECK_READING_EVERY, LEAST_RATE, OUTPUT_POOLS_FOR_DOWNLOADS, RESERVE_PARTS, STALL_PARTS,
     SUBJECTS_TO_FILL_POOL, WATCH_DOWNLOAD,
 };
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
 use crate::mail::delivery_weight;

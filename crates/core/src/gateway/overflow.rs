@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
-use decant_wire::{Channel, ClientFrame, Code, Failure, binary};
+use decant_wire::{ClientFrame, Code, Failure, binary};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::admission::refusal;
@@ -26,11 +26,10 @@ use crate::api::tuning::credit::{
     LONGEST_DEADLOCK, MOST_UNGRANTED_BYTES, OVERFLOW_CHUNK_BYTES, SUBJECTS_TO_FILL_POOL,
 };
 use crate::api::tuning::liveness::TICK;
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::driver::Action;
 use crate::encoding::{encode_for_peers, take_from_peer};
 use crate::ids::ConnectionId;
-use crate::mail::Dispatch;
 use crate::time::Instant;
 use crate::version::Version;
 
@@ -259,19 +258,6 @@ impl Gateway {
                 connection.spend(cx, *other, &mut self.shared);
             }
         }
-    }
-
-    pub(crate) fn has_overflow(&self, id: ConnectionId) -> bool {
-        // An overflow is drawn from the pool, so mostly no connection need be looked at.
-        self.shared.credit.input.is_drawn_on()
-            && self.connections.get(&id).is_some_and(|it| !it.input.overflow.is_empty())
-    }
-
-    /// Whether frames that had to wait, which can be of any kind, may be handled because of this.
-    pub(crate) fn may_free_overflow(&self, dispatch: &Dispatch) -> bool {
-        let sessions = dispatch.to.iter().map(|it| it.session.with_channel(Channel(0)));
-        self.shared.credit.input.is_drawn_on()
-            && sessions.filter_map(|it| self.by_session.get(&it)).any(|id| self.has_overflow(*id))
     }
 
     /// Handles the frames that had to wait, as far as the connection has credit.

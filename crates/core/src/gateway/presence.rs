@@ -8,7 +8,7 @@ use decant_wire::Channel;
 
 use super::{Connection, Gateway, Shared};
 use crate::api::client::{ClientAction, Presence};
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
 use crate::mail::{Mail, News, Receipt, SessionMail};

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::expiry::is_too_old;
 use super::{Connection, Gateway};
 use crate::api::client::{Grant, Recalled};
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::ConnectionId;
 
 /// What has come of a connection's last recall, until it goes back to its own token.

@@ -9,7 +9,7 @@ use super::Gateway;
 use crate::api::tuning::gateway::{CHANNELS_PER_DIGEST, STEPS_PER_REFRESH};
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::mail::LONGEST_RESEND;
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::{self, NodeId, Range};
 use crate::time::Instant;
 

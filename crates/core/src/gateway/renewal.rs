@@ -21,7 +21,7 @@ use crate::api::access::Refused;
 use crate::api::client::{ClientAction, Grant, Recalled};
 use crate::api::trust::KeyName;
 use crate::api::tuning::gateway::{FIRST_REMINDER, OLDER_BEARER_BYTES, REMINDER_PAUSES};
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
 use crate::mail::Bearer;
@@ -295,6 +295,6 @@ impl ChannelState {
 }
 
 pub(super) fn bearer_of(cx: &Context, Grant { claims, key, .. }: &Grant) -> Arc<Bearer> {
-    let mark = cx.view.address_key().mark_of(claims);
+    let mark = cx.outlook.address_key.mark_of(claims);
     Arc::new(Bearer { claims: claims.clone(), mark, key: key.clone() })
 }

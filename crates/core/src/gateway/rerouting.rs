@@ -16,11 +16,14 @@ use super::download::Download;
 use super::flight::Flight;
 use super::{Connection, Gateway, Shared};
 use crate::api::client::Presence;
+use crate::api::tuning::actors::IDLE_ATTACHES;
 use crate::api::tuning::credit::RESENT_PER_PASS;
 use crate::api::tuning::gateway::CHANNELS_PER_DIGEST;
-use crate::context::Context;
+use crate::cluster::routes::Change;
+use crate::context::partition::Context;
 use crate::ids::{ActorId, ConnectionId, NodeId, Range};
 use crate::mail::IdleChannel;
+use crate::peer::partition::{Answer, Report};
 use crate::peer::{Announcement, Round, Traffic};
 use crate::time::Instant;
 
@@ -51,15 +54,11 @@ pub(super) struct Rerouting {
 enum Step {
     /// The channel is to attach, and to send its messages again.
     Channel(ConnectionId, Channel),
-    /// The node that made this announcement is to be told that the channels before have attached.
-    Answer(NodeId, Round),
+    /// The control loop is to be told that the channels before have attached, in answer to this question.
+    Answer(u64),
 }
 
 impl Rerouting {
-    pub(super) fn has_steps_due(&self) -> bool {
-        !self.due.is_empty()
-    }
-
     fn make_due(&mut self, until: Instant) {
         while let Some(&(_, id, channel)) = self.later.first().filter(|(at, ..)| *at <= until) {
             self.later.pop_first();
@@ -128,13 +127,20 @@ impl Connection {
 }
 
 impl Gateway {
+    pub(crate) fn follow_change(&mut self, cx: &mut Context, range: Range, change: Change) {
+        match change {
+            Change::Handoff => self.reroute_within(cx, range, IDLE_ATTACHES),
+            Change::Loss => self.reroute(cx, range),
+        }
+    }
+
     /// Reroutes all channels to the actors in `range` at once.
-    pub(crate) fn reroute(&mut self, cx: &mut Context, range: Range) {
+    pub(super) fn reroute(&mut self, cx: &mut Context, range: Range) {
         self.reroute_within(cx, range, Duration::ZERO);
     }
 
     /// The same, but the idle channels are spread over `span`.
-    pub(crate) fn reroute_within(&mut self, cx: &mut Context, range: Range, span: Duration) {
+    pub(super) fn reroute_within(&mut self, cx: &mut Context, range: Range, span: Duration) {
         let channels = self.shared.channels_to(range).collect();
         self.attach_within(cx, channels, (Duration::ZERO, span), |connection, state| {
             !span.is_zero() && state.is_holder_logged(connection.epoch) && state.mirror.is_none()
@@ -184,9 +190,9 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn answer_announcement(&mut self, cx: &mut Context, from: NodeId, round: Round) {
+    pub(crate) fn answer_behind_attaches(&mut self, cx: &mut Context, question: u64) {
         self.rerouting.make_due(Instant::NEVER);
-        self.rerouting.due.push_back(Step::Answer(from, round));
+        self.rerouting.due.push_back(Step::Answer(question));
         self.reroute_some(cx);
     }
 
@@ -206,9 +212,7 @@ impl Gateway {
                         connection.channels.get(&channel).map_or(0, |it| it.unacked.len());
                     connection.resend(cx, id, channel, &mut self.shared.watched);
                 }
-                Some(Step::Answer(to, round)) => {
-                    cx.send(to, Traffic::Announcement(Announcement::Heard(round)));
-                }
+                Some(Step::Answer(question)) => cx.report(Report::Answer(question, Answer::Yes)),
                 None => return,
             }
         }

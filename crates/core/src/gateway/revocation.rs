@@ -7,16 +7,15 @@ use super::{Gateway, refuse};
 use crate::api::access::{ConnectionFilter, ConnectionInfo, ConnectionList, Refused, SubjectId};
 use crate::api::client::Grant;
 use crate::api::trust::{KeyName, Trust};
-use crate::api::tuning::operator::MOST_LISTED;
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::ConnectionId;
 
 impl Gateway {
     /// Whether an operator has withdrawn what this grant gave.
     pub(super) fn check_grant(&self, cx: &mut Context, grant: &Grant) -> Result<(), Failure> {
         self.check_key(cx, &grant.key)?;
-        match cx.view.ban(&grant.subject) {
-            Some(ban) if ban.handlers.is_empty() && ban.holds_at(cx.now.wall) => {
+        match cx.bans.get(&grant.subject) {
+            Some(ban) if ban.holds_at(cx.now.wall) => {
                 Err(refusal(cx, Refused::Banned, Code::Denied, format!("banned: {}", ban.reason)))
             }
             _ => Ok(()),
@@ -65,7 +64,7 @@ impl Gateway {
         };
         let mut found: Vec<_> =
             self.connections.values().filter(|it| is_wanted(&it.grant)).collect();
-        let most = filter.most.unwrap_or(MOST_LISTED).min(MOST_LISTED);
+        let most = filter.limit();
         let more = found.len().saturating_sub(most);
         if more > 0 {
             found.select_nth_unstable_by_key(most, |&it| &it.grant.subject);

@@ -9,7 +9,7 @@ use super::Gateway;
 use super::rerouting::ChannelKey;
 use crate::api::client::ClientAction;
 use crate::api::tuning::gateway::LONGEST_DOUBT;
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
 

@@ -15,7 +15,7 @@ use super::download::Download;
 use super::output::Price;
 use super::{Connection, Shared, send};
 use crate::api::tuning::views::{CONFIRM_VIEWS_BYTES, VIEW_WINDOW_BYTES};
-use crate::context::Context;
+use crate::context::partition::Context;
 use crate::ids::ConnectionId;
 use crate::mail::views::{Demand, Version, ViewNews, Watching};
 use crate::mail::{Receipt, SessionMail, delivery_weight};

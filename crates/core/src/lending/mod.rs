@@ -17,29 +17,24 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 
 pub use self::assistant::{Assistant, Shift};
-use crate::api::game::Game;
-use crate::api::tuning::mail::{BYTES_FOR_AN_ASSISTANT, PREFETCHED_EVENTS};
-use crate::context::Context;
-use crate::driver::Action;
+use crate::api::tuning::mail::BYTES_FOR_AN_ASSISTANT;
+use crate::context::{self, Context};
+use crate::driver::{Action, Event, Instructions, Reports};
 use crate::gateway;
 use crate::ids::ConnectionId;
-use crate::mail::Dispatch;
+use crate::partition::Partition;
+use crate::peer::partition::Instruction;
+use crate::time::Now;
 
-/// The gateway as the node's other parts have it: here, or lent.
+/// The node's one partition as its other parts have it: here, or lent.
 pub(crate) struct Gateway {
-    place: Place,
+    here: Option<Box<Partition>>,
+    /// The machine's clocks, as the node was last handed them.
+    pub(crate) now: Now,
+    /// The weight of the dispatches in the tray.
+    weight: usize,
+    reports: VecDeque<Reports>,
     shared: Arc<Shared>,
-}
-
-enum Place {
-    Here(Box<gateway::Gateway>),
-    /// With how many connections it had, and the dispatches of this pass. An assistant opens no connection.
-    Lent {
-        connections: u64,
-        dispatches: Vec<Dispatch>,
-        /// The weight of those, and of what lay in the tray as the last pass ended.
-        weight: usize,
-    },
 }
 
 #[derive(Default)]
@@ -53,175 +48,155 @@ struct Shared {
 
 #[derive(Default)]
 struct Loan {
-    gateway: Option<Box<gateway::Gateway>>,
-    /// The assistant's, from the first loan on.
-    cx: Option<Box<Context>>,
-    /// Those that it has taken from the tray.
-    dispatches: VecDeque<Dispatch>,
+    /// With the time at which it was lent.
+    partition: Option<(Box<Partition>, Now)>,
+    /// Those that the assistant has taken from the tray.
+    dispatches: VecDeque<Instruction>,
 }
 
 #[derive(Default)]
 struct Trays {
-    dispatches: Vec<Dispatch>,
-    /// What the gateway has done, but for what goes to clients. There is a list for each shift.
-    actions: Vec<Vec<Action>>,
-    had_real_time: bool,
-    /// Whether the next dispatch is no routine.
-    needs_its_owner: bool,
+    dispatches: Vec<Instruction>,
+    /// What the gateway has done, but for what goes to clients.
+    actions: Vec<Action>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("neither the node nor its assistant has panicked")
 }
 
-impl Default for Gateway {
-    fn default() -> Self {
-        Self { place: Place::Here(Box::default()), shared: Arc::default() }
-    }
-}
-
 impl Gateway {
-    pub(crate) fn assistant(&self, game: Arc<dyn Game + Send + Sync>) -> Assistant {
-        Assistant { shared: self.shared.clone(), game }
+    pub(crate) fn new(partition: Partition) -> Self {
+        let (now, reports, shared) = (partition.cx.now, VecDeque::new(), Arc::default());
+        Self { here: Some(partition.into()), now, weight: 0, reports, shared }
     }
 
-    /// Returns whether it is lent now. One that has work for each of the node's passes stays.
-    pub(crate) fn lend(&mut self, cx: &mut Context) -> bool {
-        let Place::Here(gateway) = &self.place else { return true };
-        if gateway.needs_passes() || cx.has_actions() {
+    pub(crate) fn assistant(&self) -> Assistant {
+        Assistant { shared: self.shared.clone() }
+    }
+
+    /// Returns whether it is lent now. One that has work for the node's next pass stays.
+    pub(crate) fn lend(&mut self, cx: &Context) -> bool {
+        let Some(partition) = &self.here else { return true };
+        if cx.is_past(partition.deadline()) || cx.has_actions() {
             return false;
         }
-        let connections = gateway.connection_count();
-        let lent = Place::Lent { connections, dispatches: Vec::new(), weight: 0 };
-        let mut loan = lock(&self.shared.loan);
-        if let Place::Here(gateway) = std::mem::replace(&mut self.place, lent) {
-            loan.gateway = Some(gateway);
-        }
-        let theirs = loan.cx.get_or_insert_with(|| Box::new(cx.for_an_assistant()));
-        theirs.follow(cx);
-        std::mem::swap(&mut theirs.answers, &mut cx.answers);
+        lock(&self.shared.loan).partition = self.here.take().map(|it| (it, self.now));
         true
     }
 
-    /// The gateway, with all done that was given to it.
-    pub(crate) fn recall(&mut self, cx: &mut Context) -> &mut gateway::Gateway {
-        if let Place::Lent { dispatches, .. } = &mut self.place {
-            let newest = std::mem::take(dispatches);
-            self.place = Place::Here(self.end_loan(cx, newest));
+    /// The partition, with all done that was given to it.
+    pub(crate) fn recall(&mut self, cx: &mut Context) -> &mut Partition {
+        if self.here.is_none() {
+            self.end_loan(cx);
         }
-        let Place::Here(gateway) = &mut self.place else { unreachable!("it was just recalled") };
-        gateway
+        self.here.as_mut().expect("it was just recalled")
     }
 
     #[cold]
-    fn end_loan(&self, cx: &mut Context, newest: Vec<Dispatch>) -> Box<gateway::Gateway> {
-        let mut loan = self.interrupt();
-        let mut gateway = loan.gateway.take().expect("it is lent");
-        loan.cx.iter_mut().for_each(|it| std::mem::swap(&mut it.answers, &mut cx.answers));
+    fn end_loan(&mut self, cx: &mut Context) {
+        self.shared.is_wanted.store(true, Relaxed);
+        let mut loan = lock(&self.shared.loan);
+        self.shared.is_wanted.store(false, Relaxed);
+        let (mut partition, _) = loan.partition.take().expect("it is lent");
         let mut waiting = Vec::from(std::mem::take(&mut loan.dispatches));
         drop(loan);
         self.take_actions(cx);
         waiting.append(&mut lock(&self.shared.trays).dispatches);
-        waiting.extend(newest);
-        let mut waiting = waiting.into_iter();
-        while waiting.len() > 0 {
-            gateway.prefetch_dispatches(waiting.as_slice().iter().take(PREFETCHED_EVENTS));
-            waiting.by_ref().take(PREFETCHED_EVENTS).for_each(|it| gateway.handle_dispatch(cx, it));
-        }
-        gateway
+        partition.handle(self.now, Event::Instructions(Instructions(waiting)));
+        self.here = Some(partition);
+        self.finish(cx);
     }
 
-    fn interrupt(&self) -> MutexGuard<'_, Loan> {
-        self.shared.is_wanted.store(true, Relaxed);
-        let loan = lock(&self.shared.loan);
-        self.shared.is_wanted.store(false, Relaxed);
-        loan
+    fn take_actions(&mut self, cx: &mut Context) {
+        let actions = std::mem::take(&mut lock(&self.shared.trays).actions);
+        actions.into_iter().for_each(|action| pass_on(action, cx, &mut self.reports));
     }
 
-    /// Returns whether the assistant can't go on.
-    fn take_actions(&self, cx: &mut Context) -> bool {
-        let mut trays = lock(&self.shared.trays);
-        let dispatches = std::mem::take(&mut trays.dispatches);
-        let taken = std::mem::replace(&mut *trays, Trays { dispatches, ..Trays::default() });
-        drop(trays);
-        if taken.had_real_time {
-            cx.note_real_time();
+    /// Ends a pass of a partition that is here.
+    fn finish(&mut self, cx: &mut Context) {
+        let Some(partition) = &mut self.here else { return };
+        partition.advance(self.now);
+        while let Some(action) = partition.poll_action() {
+            pass_on(action, cx, &mut self.reports);
         }
-        for action in taken.actions.into_iter().flatten() {
-            match action {
-                // Only the node knows the detours, and its last cut.
-                Action::Send { to, message } => cx.send(to, message.0),
-                other => cx.act(other),
-            }
-        }
-        taken.needs_its_owner
+        cx.wake_at(partition.deadline());
     }
 
-    /// The gateway, unless it is lent.
-    pub(crate) fn if_here(&self) -> Option<&gateway::Gateway> {
-        match &self.place {
-            Place::Here(gateway) => Some(gateway),
-            Place::Lent { .. } => None,
-        }
+    /// The partition, unless it is lent.
+    pub(crate) fn if_here(&self) -> Option<&Partition> {
+        self.here.as_deref()
     }
 
     pub(crate) fn begin_pass(&mut self, cx: &mut Context) {
-        if self.if_here().is_some() || self.take_actions(cx) {
-            self.recall(cx).begin_pass(cx);
+        match self.here {
+            Some(_) => self.finish(cx),
+            None => self.take_actions(cx),
         }
     }
 
-    pub(crate) fn end_pass(&mut self) {
-        if let Place::Lent { dispatches, weight, .. } = &mut self.place {
-            let newest = dispatches.iter().map(Dispatch::weight).sum();
+    pub(crate) fn handle(&mut self, cx: &mut Context, event: Event) {
+        let now = self.now;
+        self.recall(cx).handle(now, event);
+    }
+
+    pub(crate) fn obey(&mut self, cx: &mut Context, mut instructions: Instructions) {
+        let weight = |it: &Instruction| match it {
+            Instruction::Dispatch(dispatch) => Some(dispatch.weight()),
+            _ => None,
+        };
+        if self.here.is_none()
+            && let Some(weight) = instructions.0.iter().map(weight).sum::<Option<usize>>()
+        {
             let tray = &mut lock(&self.shared.trays).dispatches;
-            if tray.is_empty() {
-                *weight = newest;
-            }
-            tray.append(dispatches);
-        }
-    }
-
-    pub(crate) fn ask_to_hand_over(&mut self, cx: &mut Context) {
-        if let Place::Here(gateway) = &mut self.place {
-            gateway.ask_to_hand_over(cx);
-        }
-    }
-
-    pub(crate) fn handle_dispatch(&mut self, cx: &mut Context, dispatch: Dispatch) {
-        match &mut self.place {
-            Place::Here(gateway) => gateway.handle_dispatch(cx, dispatch),
-            Place::Lent { dispatches, weight, .. } => {
-                *weight += dispatch.weight();
-                dispatches.push(dispatch);
-                if *weight > BYTES_FOR_AN_ASSISTANT {
-                    self.recall(cx);
-                }
+            self.weight = weight + if tray.is_empty() { 0 } else { self.weight };
+            if self.weight <= BYTES_FOR_AN_ASSISTANT {
+                return tray.append(&mut instructions.0);
             }
         }
+        self.handle(cx, Event::Instructions(instructions));
+        self.finish(cx);
     }
 
-    pub(crate) fn connection_count(&self) -> u64 {
-        match &self.place {
-            Place::Here(gateway) => gateway.connection_count(),
-            Place::Lent { connections, .. } => *connections,
-        }
+    pub(crate) fn poll_reports(&mut self) -> Option<Reports> {
+        self.reports.pop_front()
+    }
+
+    /// Has the gateway do something for a door, so that its actions come before the door's next.
+    pub(crate) fn with<T>(
+        &mut self,
+        cx: &mut Context,
+        work: impl FnOnce(&mut gateway::Gateway, &mut context::partition::Context) -> T,
+    ) -> T {
+        self.handle(cx, Event::Instructions(Instructions::default()));
+        let partition = self.recall(cx);
+        let result = work(&mut partition.gateway, &mut partition.cx);
+        self.finish(cx);
+        cx.wake_now();
+        result
     }
 
     pub(crate) fn export(&mut self, cx: &mut Context, id: ConnectionId) -> Option<Bytes> {
-        self.recall(cx).export(cx, id)
+        self.with(cx, |gateway, cx| gateway.export(cx, id))
     }
 
     pub(crate) fn import(&mut self, cx: &mut Context, id: ConnectionId, exported: &[u8]) {
-        self.recall(cx).import(cx, id, exported);
+        self.with(cx, |gateway, cx| gateway.import(cx, id, exported));
     }
 
     pub(crate) fn take_back(&mut self, cx: &mut Context, id: ConnectionId, exported: &[u8]) {
-        self.recall(cx).take_back(cx, id, exported);
+        self.with(cx, |gateway, cx| gateway.take_back(cx, id, exported));
     }
 
     pub(crate) fn discard(&mut self, cx: &mut Context, exported: &[u8]) {
-        self.recall(cx).discard(cx, exported);
+        self.with(cx, |gateway, cx| gateway.discard(cx, exported));
+    }
+}
+
+fn pass_on(action: Action, cx: &mut Context, reports: &mut VecDeque<Reports>) {
+    match action {
+        Action::Report(batch) => reports.push_back(batch),
+        other => cx.act(other),
     }
 }
 
@@ -232,22 +207,23 @@ mod tests {
     use super::*;
     use crate::api::config::{Config, Identity};
     use crate::ids::{NodeId, SessionId};
-    use crate::mail::{News, Receipt};
-    use crate::time::{Instant, Now, WallTime};
+    use crate::mail::{Dispatch, News, Receipt};
+    use crate::time::{Instant, WallTime};
 
     /// Leaves a broadcast for the assistant in each of a thousand passes. Returns the most that has waited, and
     /// whether the gateway is still lent.
     fn broadcast(assistant_keeps_up: bool) -> (usize, bool) {
         let now = Now { instant: Instant(0), wall: WallTime(0) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
-        let (mut gateway, mut most) = (Gateway::default(), 0);
+        let (mut gateway, mut most) = (Gateway::new(Partition::for_test(cx)), 0);
         assert!(gateway.lend(cx));
         for _ in 0..1000 {
             let to = vec![Receipt::of_refusal(SessionId(1), Binding(0), 0); 1000];
-            gateway.handle_dispatch(cx, Dispatch { to, news: News::Ack });
-            gateway.end_pass();
+            let dispatch = Dispatch { to, news: News::Ack };
+            let weight = dispatch.weight();
+            gateway.obey(cx, Instructions(vec![Instruction::Dispatch(dispatch)]));
             let tray = &mut lock(&gateway.shared.trays).dispatches;
-            most = most.max(tray.iter().map(Dispatch::weight).sum());
+            most = most.max(tray.len() * weight);
             tray.retain(|_| !assistant_keeps_up);
         }
         (most, gateway.if_here().is_none())

@@ -3,7 +3,31 @@
 //! This is the last resort, since a new route or a new link makes senders resend at once. Silence
 //! therefore mostly means overload, and resending must not make that worse.
 
-use crate::api::tuning::mail::{MOST_TICKS_TO_RESEND, RESENDS_PER_TICK, TICKS_TO_RESEND};
+use crate::api::tuning::liveness::TICK;
+use crate::api::tuning::mail::{
+    MOST_TICKS_TO_RESEND, RESENDS_PER_TICK, TICKS_BETWEEN_CALLS, TICKS_TO_RESEND,
+};
+use crate::api::tuning::operator::STANDSTILL;
+
+/// What the node must do about senders whose mail has no answer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Silence {
+    /// Whether one is due to send again.
+    pub(crate) is_due: bool,
+    pub(crate) stands_still: bool,
+    /// Whether their shard is [noted](super::waits), and whether its owner is called too.
+    pub(crate) is_noted: bool,
+    pub(crate) calls_owner: bool,
+}
+
+impl Silence {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.is_due |= other.is_due;
+        self.stands_still |= other.stands_still;
+        self.is_noted |= other.is_noted;
+        self.calls_owner |= other.calls_owner;
+    }
+}
 
 /// Keeps the cost of resending the same however many senders wait. When too many are due, it picks
 /// among them at random, so that a sender whose mail really was lost gets its turn.
@@ -27,11 +51,42 @@ impl ResendLimiter {
     }
 
     /// Whether a sender is due that has waited for so many ticks.
-    pub(crate) fn is_due(&self, silent_ticks: u32) -> bool {
+    fn is_due(&self, silent_ticks: u32) -> bool {
         is_due(silent_ticks) && silent_ticks >= TICKS_TO_RESEND * self.stretch
     }
 
-    pub(crate) fn grants(&mut self, random: &mut fastrand::Rng) -> bool {
+    /// Judges a sender that had waited for `silent_ticks`, at a look that counts for so many `ticks` more.
+    pub(crate) fn judge(
+        &self,
+        (silent_ticks, ticks): (u32, u32),
+        notes_waits: bool,
+        names_a_holder: bool,
+    ) -> Silence {
+        let is_noted = notes_waits && silent_ticks + ticks > TICKS_BETWEEN_CALLS;
+        Silence {
+            is_due: (1..=ticks).any(|tick| self.is_due(silent_ticks + tick)),
+            stands_still: TICK * silent_ticks >= STANDSTILL,
+            is_noted,
+            calls_owner: is_noted && names_a_holder,
+        }
+    }
+
+    /// Counts the `ticks` of that look, and says whether the sender sends again.
+    pub(crate) fn lets_resend(
+        &mut self,
+        silence: Silence,
+        (silent_ticks, ticks): (&mut u32, u32),
+        random: &mut fastrand::Rng,
+    ) -> bool {
+        if silence.is_due && !self.grants(random) {
+            // It stays due. Senders that began to wait together would else meet again each time.
+            return false;
+        }
+        *silent_ticks += ticks;
+        silence.is_due
+    }
+
+    fn grants(&mut self, random: &mut fastrand::Rng) -> bool {
         self.due_now += 1;
         let rivals = self.due_now.max(self.due_lately) * self.stretch.max(1);
         rivals <= RESENDS_PER_TICK || random.u32(..rivals) < RESENDS_PER_TICK

@@ -4,8 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::operator::{STANDSTILL, TICKS_A_STANDSTILL_LASTS};
+use crate::api::tuning::operator::TICKS_A_STANDSTILL_LASTS;
 use crate::ids::NodeId;
 
 /// Each owner, with the ticks since one of its actors was last found so.
@@ -13,10 +12,8 @@ use crate::ids::NodeId;
 pub(crate) struct Standstills(BTreeMap<NodeId, u32>);
 
 impl Standstills {
-    pub(crate) fn note(&mut self, silent_ticks: u32, owner: impl FnOnce() -> Option<NodeId>) {
-        if TICK * silent_ticks >= STANDSTILL {
-            self.0.extend(owner().map(|owner| (owner, 0)));
-        }
+    pub(crate) fn note(&mut self, owner: NodeId) {
+        self.0.insert(owner, 0);
     }
 
     pub(crate) fn tick(&mut self) {

@@ -29,11 +29,6 @@ impl Waits {
         self.ticks.is_multiple_of(TICKS_BETWEEN_CALLS).then_some(TICKS_BETWEEN_CALLS)
     }
 
-    /// Whether a sender that has waited for so long is to be noted in this tick.
-    pub(crate) fn wants(&self, silent_ticks: u32) -> bool {
-        silent_ticks >= TICKS_BETWEEN_CALLS && self.ticks_of_call().is_some()
-    }
-
     pub(crate) fn note(
         &mut self,
         owner: NodeId,

@@ -7,34 +7,41 @@
 use std::time::Duration;
 
 use super::Node;
-use crate::api::client::ClientEvent;
 use crate::api::warning::Warning;
-use crate::ids::ConnectionId;
+use crate::driver::Reports;
 use crate::lending::Assistant;
-use crate::{gateway, placer};
+use crate::placer;
 
 impl Node {
-    pub(super) fn handle_client(&mut self, id: ConnectionId, event: ClientEvent) {
-        if matches!(event, ClientEvent::Opened { .. }) && !self.takes_clients() {
-            return gateway::refuse(&mut self.cx, id, gateway::unavailable());
+    pub(super) fn hear_partitions(&mut self) {
+        while let Some(reports) = self.gateway.poll_reports() {
+            self.hear_partition(reports);
+            self.cx.wake_now();
         }
-        let gateway = self.gateway.recall(&mut self.cx);
-        if gateway.is_real_time(id, &event, &*self.host.setup().game) {
-            self.cx.note_real_time();
+    }
+
+    fn hear_partition(&mut self, reports: Reports) {
+        let takes_clients = self.partitions.may_take_clients();
+        for (subjects, why) in self.partitions.hear(&mut self.cx, reports) {
+            let (count, example) = (subjects.len(), subjects[0].clone());
+            self.cx.counters.connections_cut += count as u64;
+            self.cx.warn(Warning::ClientsClosed { count, why, example });
+            self.placement.drain.note_cut(subjects);
         }
-        gateway.handle(&mut self.cx, id, event);
+        // The end of a drain waits for that.
+        self.replan |= takes_clients && !self.partitions.may_take_clients();
     }
 
     /// What another thread needs to work on the gateway while that is [lent](Self::lend_gateway).
     pub fn assistant(&self) -> Assistant {
-        self.gateway.assistant(self.host.setup().game.clone())
+        self.gateway.assistant()
     }
 
     /// Lends the gateway to the [`Assistant`], if it can, and says whether that has it. Call it only when all
     /// actions for clients so far are on their way. The node takes it back whenever it needs it. Until then
     /// the assistant must have a shift after each pass that leaves it dispatches.
     pub fn lend_gateway(&mut self) -> bool {
-        self.gateway.lend(&mut self.cx)
+        self.gateway.lend(&self.cx)
     }
 
     /// Ends a loan of the gateway.
@@ -45,8 +52,7 @@ impl Node {
         }
     }
 
-    /// A client that got in before the entrance closed is served, and then asked to hand over.
-    fn takes_clients(&self) -> bool {
+    pub(super) fn takes_clients(&self) -> bool {
         self.membership.is_joined() && !self.placement.drain.is_over() && !self.is_last_call()
     }
 
@@ -57,7 +63,7 @@ impl Node {
     }
 
     /// Whether it drains, and has no door left to take its clients along.
-    fn drains_by_handover(&self) -> bool {
+    pub(super) fn drains_by_handover(&self) -> bool {
         self.cx.is_emptying() && !self.doors.must_move(&self.cx)
     }
 
@@ -83,14 +89,14 @@ impl Node {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.gateway.connection_count() >= self.cx.config.max_connections
+        self.partitions.connection_count() >= self.cx.config.max_connections
     }
 
     /// The other nodes' room for clients, if the drain must wait for more. A node that will be killed
     /// at its deadline can't wait.
     pub(super) fn too_little_room(&self) -> Option<u64> {
         self.cx.drain_deadline.filter(|it| !it.is_firm())?;
-        placer::room_for_clients(&self.cx).filter(|room| *room < self.gateway.connection_count())
+        placer::room_for_clients(&self.cx).filter(|room| *room < self.partitions.connection_count())
     }
 
     /// What is left of the time that the load balancer is given to notice the drain.
@@ -109,48 +115,36 @@ impl Node {
         let leaves = self.drains_by_handover() && self.notice_left().is_zero() && has_way_out;
         self.placement.drain.set_refusing(&mut self.cx, leaves);
         if self.is_stranded() && has_way_out {
-            self.gateway.recall(&mut self.cx).ask_all_to_hand_over(&mut self.cx);
+            self.partitions.ask_all_to_hand_over();
         } else if leaves && self.too_little_room() != Some(0) {
             self.close_clients();
-            self.gateway.recall(&mut self.cx).list_leavers(&mut self.cx);
+            self.partitions.list_leavers(&self.cx);
         } else if self.doors.lacks_takers && has_way_out && self.too_little_room() != Some(0) {
-            self.gateway.recall(&mut self.cx).list_leavers(&mut self.cx);
+            self.partitions.list_leavers(&self.cx);
         } else {
-            self.gateway.recall(&mut self.cx).keep_clients(&mut self.cx);
+            self.partitions.keep_clients(&self.cx);
         }
     }
 
     fn close_clients(&mut self) {
         let at_start = self.placement.drain.connections_at_start();
-        let (subjects, why) = if self.is_last_call() {
+        if self.is_last_call() {
             let ticks = self.cx.drain_deadline.map_or(1, |it| it.ticks_for_closing());
-            let most = at_start.max(self.gateway.connection_count()).div_ceil(ticks);
-            (
-                self.gateway.recall(&mut self.cx).cut_any(&mut self.cx, most as usize),
-                "had not left by the deadline",
-            )
+            let most = at_start.max(self.partitions.connection_count()).div_ceil(ticks);
+            self.partitions.cut_any(most);
         } else {
-            (
-                self.gateway.recall(&mut self.cx).cut_vanished(&mut self.cx, at_start),
-                "had fallen silent",
-            )
-        };
-        if let Some(first) = subjects.first() {
-            let count = subjects.len();
-            self.cx.counters.connections_cut += count as u64;
-            self.cx.warn(Warning::ClientsClosed { count, why, example: first.to_string() });
-            self.placement.drain.note_cut(subjects);
+            self.partitions.cut_vanished(&self.cx, at_start);
         }
     }
 
     /// Why the clients keep the drain from ending.
     pub(super) fn obstacle_of_clients(&self) -> Option<String> {
         if let Some(room) = self.too_little_room() {
-            let clients = self.gateway.connection_count();
+            let clients = self.partitions.connection_count();
             return Some(format!(
                 "{clients} clients must leave, and the other nodes have room for {room}; add a node or raise limits.connections"
             ));
         }
-        self.drains_by_handover().then(|| self.gateway.if_here()?.obstacle(&self.cx)).flatten()
+        self.drains_by_handover().then(|| self.partitions.obstacle(&self.cx)).flatten()
     }
 }

@@ -38,9 +38,8 @@ impl Node {
                 return Ok(Some(Reply::Cluster(status::cluster(cx, !self.membership.is_joined()))));
             }
             Command::Connections(filter) => {
-                return Ok(Some(Reply::Connections(
-                    self.gateway.recall(&mut self.cx).list(&filter),
-                )));
+                self.partitions.list(ticket, filter);
+                return Ok(None);
             }
             Command::LastAlive(node) => {
                 let age = self.liveness.last_alive(node).map(|at| cx.now.instant.since(at));

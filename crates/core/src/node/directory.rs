@@ -8,6 +8,7 @@ use crate::cold_storage::Collector;
 use crate::context::Facts;
 use crate::driver::{Action, RestartReason};
 use crate::ids::NodeId;
+use crate::peer::partition::Instruction;
 
 impl Node {
     pub(super) fn handle_directory(&mut self, event: DirectoryEvent) {
@@ -70,7 +71,10 @@ impl Node {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
             self.front.learn(cx, &changes.doors);
         }
-        changes.bans.iter().for_each(|subject| self.gateway.recall(cx).enforce_ban(cx, subject));
+        changes.bans.iter().for_each(|subject| self.partitions.follow_ban(cx, subject));
+        if !changes.died.is_empty() {
+            self.partitions.tell_all(Instruction::Died(changes.died.clone()));
+        }
         if !changes.joined.is_empty() || !changes.died.is_empty() {
             self.host.follow_members(cx, &changes.died);
         }

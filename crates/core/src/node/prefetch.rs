@@ -12,7 +12,7 @@ impl Node {
         if events.len() < 2 {
             return;
         }
-        self.gateway.if_here().inspect(|it| it.prefetch_events(events.iter()));
+        self.gateway.if_here().inspect(|it| it.prefetch(events));
         self.host.prefetch_reports(events.iter().filter_map(|event| match event {
             Event::Done(Done { id, result: JobResult::Visit(report) }) => Some((*id, &**report)),
             _ => None,
@@ -23,15 +23,10 @@ impl Node {
         }));
     }
 
-    pub(super) fn prefetch_traffic<'a>(&self, traffic: impl Iterator<Item = &'a Traffic> + Clone) {
-        let dispatches = traffic.clone().filter_map(|traffic| match traffic {
-            Traffic::ToGateway(dispatch) => Some(dispatch),
-            _ => None,
-        });
+    pub(super) fn prefetch_traffic<'a>(&self, traffic: impl Iterator<Item = &'a Traffic>) {
         self.host.prefetch_slots(traffic.filter_map(|traffic| match traffic {
             Traffic::ToActor(envelope) => Some(envelope.to),
             _ => None,
         }));
-        self.gateway.if_here().inspect(|it| it.prefetch_dispatches(dispatches));
     }
 }

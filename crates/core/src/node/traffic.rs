@@ -2,7 +2,6 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
-use crate::api::tuning::actors::IDLE_ATTACHES;
 use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::cluster::routes::Change;
 use crate::cold_storage::delegates;
@@ -12,9 +11,11 @@ use crate::ids::{NodeId, Range};
 use crate::load::{Load, LoadMessage, Report};
 use crate::log::Proxy;
 use crate::mail::{Mail, SessionMail};
+use crate::partitions::Sequel;
 use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
+use crate::peer::partition::{Instruction, Question};
 use crate::peer::store::{GarbageMessage, GarbageQuestion};
 use crate::peer::{Announcement, Traffic};
 use crate::time::Instant;
@@ -30,6 +31,10 @@ impl Node {
                 self.handle_traffic(self.cx.me.id, traffic);
             } else if let Some((range, change)) = self.cx.routes.poll_changed() {
                 self.reroute(range, change);
+            } else if let Some((_, instructions)) = self.partitions.poll_instructions() {
+                self.gateway.obey(&mut self.cx, instructions);
+                self.hear_partitions();
+                continue;
             } else {
                 return;
             }
@@ -39,12 +44,7 @@ impl Node {
 
     fn reroute(&mut self, range: Range, change: Change) {
         self.cx.waits.forget(range);
-        match change {
-            Change::Handoff => {
-                self.gateway.recall(&mut self.cx).reroute_within(&mut self.cx, range, IDLE_ATTACHES)
-            }
-            Change::Loss => self.gateway.recall(&mut self.cx).reroute(&mut self.cx, range),
-        }
+        self.partitions.reroute(&self.cx, range, change);
         self.host.reroute(&mut self.cx, &mut self.log, range);
     }
 
@@ -72,9 +72,9 @@ impl Node {
                     cx.post(stray.to, stray.mail);
                 }
             }
-            Traffic::ToGateway(dispatch) => self.gateway.handle_dispatch(cx, dispatch),
+            Traffic::ToGateway(dispatch) => self.partitions.dispatch(dispatch),
             Traffic::Probe(message) => {
-                self.gateway.recall(cx).handle_probe(cx, from, message, self.doors.moves_sockets());
+                self.partitions.handle_probe(cx, from, message, self.doors.moves_sockets());
             }
             Traffic::Redirect(route, fingerprint) => {
                 cx.routes.learn(route);
@@ -88,13 +88,14 @@ impl Node {
                 while let Some((range, change)) = self.cx.routes.poll_changed() {
                     self.reroute(range, change);
                 }
-                self.gateway.recall(&mut self.cx).answer_announcement(&mut self.cx, from, round);
+                let heard = Traffic::Announcement(Announcement::Heard(round));
+                self.partitions.ask(Question::Attached, Sequel::Send(from, heard));
             }
             Traffic::Announcement(Announcement::Digest(round, channels)) => {
                 host.take_digest(cx, (from, round), channels)
             }
             Traffic::Announcement(Announcement::Digested(round, others)) => {
-                self.gateway.recall(cx).spare_attaches(round, &others)
+                self.partitions.take_digested(round, others)
             }
             Traffic::Announcement(Announcement::Coming(round)) => {
                 host.take_answer_to_announcement(cx, from, round, false)
@@ -103,7 +104,8 @@ impl Node {
                 host.take_answer_to_announcement(cx, from, round, true)
             }
             Traffic::Announcement(Announcement::Echo(round)) => {
-                cx.send(from, Traffic::Announcement(Announcement::Echoed(round)))
+                let echoed = Traffic::Announcement(Announcement::Echoed(round));
+                self.partitions.ask(Question::Reached, Sequel::Send(from, echoed))
             }
             Traffic::Announcement(Announcement::Echoed(round)) => host.hear_echo(cx, from, round),
             Traffic::Announcement(Announcement::Waiting(shards)) => {
@@ -185,9 +187,11 @@ impl Node {
                 self.liveness.handle(cx, from, message)
             }
             Traffic::Load(LoadMessage::Invite(count)) => {
-                self.gateway.recall(cx).accept_invitation(cx, from, count)
+                self.partitions.accept_invitation(cx, from, count)
             }
-            Traffic::Load(LoadMessage::Behind) => self.gateway.recall(cx).note_congestion(cx, from),
+            Traffic::Load(LoadMessage::Behind) => {
+                self.partitions.tell_all(Instruction::Congested(from))
+            }
             Traffic::Load(LoadMessage::Ask) => self.report_load(from),
             Traffic::Load(LoadMessage::Report(report)) => {
                 cx.peers.note_report(from, report, cx.now.instant)
@@ -231,7 +235,7 @@ impl Node {
     fn report_load(&mut self, to: NodeId) {
         let (load, capacity) = (self.host.load(), Load::capacity(&self.cx.config));
         let (connections, max_connections) =
-            (self.gateway.connection_count(), self.cx.config.max_connections);
+            (self.partitions.connection_count(), self.cx.config.max_connections);
         let report = Report { load, capacity, connections, max_connections };
         self.cx.send(to, Traffic::Load(LoadMessage::Report(report)));
     }

@@ -34,6 +34,8 @@ pub(crate) struct Remains {
     pub(crate) tombstones: u64,
     pub(crate) awake: u64,
     pub(crate) connections: u64,
+    /// Whether a partition may yet let a client in.
+    pub(crate) may_take_clients: bool,
     pub(crate) doors: usize,
     /// Whether it still has a shard, a move, a door or a log of its own, or waits for effects or a load balancer.
     pub(crate) working: bool,
@@ -343,6 +345,7 @@ impl Drain {
         if run.empty
             && run.safe_at.is_none()
             && self.entrance == Entrance::Closed
+            && !remains.may_take_clients
             && seen.is_some_and(|it| it.standing == Standing::Drained)
         {
             let left = cx.drain_deadline.and_then(|it| it.time_left(cx.now.instant));

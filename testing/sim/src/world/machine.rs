@@ -424,6 +424,7 @@ impl World {
             Action::Export(export) => self.export(id, export),
             Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,
+            Action::Report(_) => unreachable!("the node hears its partition itself"),
             // Simulated messages arrive whole.
             Action::HoldLargeMessages(_) => {}
             // Simulated clients have no handshake.

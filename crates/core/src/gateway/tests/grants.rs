@@ -540,7 +540,6 @@ fn a_client_that_is_ahead_of_its_actor_has_that_channel_closed_and_is_counted() 
         assert_eq!(it.frames().contains(&DoorFrame::Closed { channel, ack, why }), is_ahead);
         assert_eq!(it.connection().channels.is_empty(), is_ahead);
         it.gateway.tick(&mut it.cx);
-        let warning = crate::gateway::ahead::warning(&it.cx);
-        assert_eq!(warning.is_some_and(|it| it.contains("of 1 subject")), is_ahead);
+        assert_eq!(it.gateway.tally(&it.cx).subjects_ahead, usize::from(is_ahead));
     }
 }

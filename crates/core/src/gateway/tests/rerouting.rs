@@ -6,6 +6,7 @@ use super::*;
 use crate::gateway::channel::Stage;
 use crate::gateway::download::Download;
 use crate::mail::views::{Version, ViewNews};
+use crate::peer::Round;
 
 const SPAN: Duration = Duration::from_millis(400);
 
@@ -22,7 +23,7 @@ fn idle() -> Cramped {
 }
 
 fn attaches_after(it: &mut Cramped, ms: u64) -> usize {
-    it.cx.facts_mut().now.instant = it.cx.after(Duration::from_millis(ms));
+    it.cx.now.instant = it.cx.after(Duration::from_millis(ms));
     it.gateway.begin_pass(&mut it.cx);
     let is_attach = |action: &Action| {
         let Action::Send { message, .. } = action else { return false };
@@ -56,7 +57,7 @@ fn the_channels_of_a_socket_that_has_moved_attach_at_once() {
 fn an_announcement_makes_the_idle_channels_attach() {
     let it = &mut idle();
     it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
-    it.gateway.answer_announcement(&mut it.cx, ROUTE.owner, Round(1));
+    it.gateway.answer_behind_attaches(&mut it.cx, 1);
     assert_eq!(attaches_after(it, 0), 4);
 }
 

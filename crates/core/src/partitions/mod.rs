@@ -1,0 +1,168 @@
+//! The control loop's side of a node's [partitions](crate::Partition): what it tells them, and what it knows of them.
+//!
+//! All that it knows may be a little old, since both ways are queues. What must be true of all partitions at one
+//! moment is asked as a [question](questions).
+
+mod alternatives;
+mod leavers;
+mod probes;
+mod questions;
+
+use std::sync::Arc;
+
+pub(crate) use self::questions::Sequel;
+use self::{leavers::Leavers, questions::Questions};
+use crate::api::game::Game;
+use crate::cluster::routes::Change;
+use crate::context::{self, Context};
+use crate::gateway::Gateway;
+use crate::ids::{NodeId, Range};
+use crate::mail::Dispatch;
+use crate::partition::Partition;
+use crate::peer::Round;
+use crate::peer::partition::{Instruction, Instructions, Outlook, Report, Reports, Tally, Tick};
+
+#[derive(Default)]
+pub(crate) struct Partitions {
+    all: Vec<Remote>,
+    /// As they were last told.
+    outlook: Option<Outlook>,
+    questions: Questions,
+    leavers: Leavers,
+    /// A neighbour that has the directory, which is asked about the dead while this node hasn't.
+    pub(crate) informant: Option<NodeId>,
+}
+
+/// One partition.
+#[derive(Default)]
+struct Remote {
+    outbox: Vec<Instruction>,
+    tally: Tally,
+}
+
+/// The subjects whose connections a drain has closed, and why.
+pub(crate) type Cut = (Vec<String>, &'static str);
+
+impl Partitions {
+    pub(crate) fn add(&mut self, cx: &mut Context, game: Arc<dyn Game + Send + Sync>) -> Partition {
+        assert!(self.outlook.is_none(), "a partition must hear all from the node's first pass on");
+        let (config, me, seed) = (cx.config.clone(), cx.me.clone(), cx.random.u64(..));
+        let cx = context::partition::Context::new(config, me, seed, cx.now);
+        self.all.push(Remote::default());
+        let is_real_time = Box::new(move |actor: &_| game.is_real_time(actor));
+        Partition::new(self.all.len() - 1, cx, Gateway::default(), is_real_time)
+    }
+
+    fn tell(&mut self, partition: usize, instruction: Instruction) {
+        self.all[partition].outbox.push(instruction);
+    }
+
+    pub(crate) fn tell_all(&mut self, instruction: Instruction) {
+        self.all.iter_mut().for_each(|it| it.outbox.push(instruction.clone()));
+    }
+
+    /// The next partition that has instructions, and those.
+    pub(crate) fn poll_instructions(&mut self) -> Option<(usize, Instructions)> {
+        let (number, it) = self.all.iter_mut().enumerate().find(|(_, it)| !it.outbox.is_empty())?;
+        Some((number, Instructions(std::mem::take(&mut it.outbox))))
+    }
+
+    pub(crate) fn dispatch(&mut self, dispatch: Dispatch) {
+        self.tell(0, Instruction::Dispatch(dispatch));
+    }
+
+    pub(crate) fn reroute(&mut self, cx: &Context, range: Range, change: Change) {
+        self.tell_all(Instruction::Reroute(range, change, cx.routes.within(range).collect()));
+    }
+
+    pub(crate) fn take_digested(&mut self, round: Round, others: Vec<usize>) {
+        self.tell(0, Instruction::Digested(round, others));
+    }
+
+    /// Tells them this subject's ban as the view has it, and has them enforce it.
+    pub(crate) fn follow_ban(&mut self, cx: &Context, subject: &str) {
+        let ban = cx.view.ban(subject).filter(|it| it.handlers.is_empty());
+        self.tell_all(Instruction::Ban(subject.into(), ban.map(Box::new)));
+    }
+
+    /// Tells them what has changed of the node since the last pass.
+    pub(crate) fn follow_node(&mut self, cx: &Context, takes_clients: bool) {
+        let outlook = Outlook {
+            takes_clients,
+            is_leaving: cx.is_cordoned() && cx.view.active().next().is_some(),
+            retry_after: cx.overload.retry_after(cx.now.instant),
+            has_the_time: cx.clock.is_set(),
+            reaches_directory: cx.view.reachable,
+            address_key: cx.view.address_key(),
+            longest_session_timeout: cx.longest_session_timeout(),
+        };
+        if self.outlook.as_ref() != Some(&outlook) {
+            self.outlook = Some(outlook);
+            self.tell_outlook(cx);
+            self.tell_alternatives(cx);
+        }
+    }
+
+    fn tell_outlook(&mut self, cx: &Context) {
+        if let Some(outlook) = self.outlook.clone() {
+            self.tell_all(Instruction::Outlook(Box::new((outlook, cx.clock.clone()))));
+        }
+    }
+
+    /// That looks at every member and door, so it is for when the node plans.
+    pub(crate) fn tell_alternatives(&mut self, cx: &Context) {
+        self.tell_all(Instruction::Alternatives(Arc::new(alternatives::find(cx))));
+    }
+
+    pub(crate) fn tick(&mut self, cx: &Context, counts_stragglers: bool) {
+        self.tell_outlook(cx);
+        let look = cx.ticks_of_look();
+        self.tell_all(Instruction::Tick(Box::new(Tick {
+            skips_senders: look.is_none(),
+            skipped: look.map_or(0, |ticks| ticks - 1),
+            notes_waits: cx.waits.ticks_of_call().is_some(),
+            stretch: cx.stretch_of_resends(),
+            lost: cx.paths.lost(cx.now.instant),
+            counts_stragglers,
+        })));
+    }
+
+    /// Sends a partition's mail, and takes in its reports.
+    pub(crate) fn hear(&mut self, cx: &mut Context, batch: Reports) -> Vec<Cut> {
+        let (Reports { partition, mail, reports }, mut cuts) = (batch, Vec::new());
+        mail.into_iter().for_each(|(to, traffic)| cx.send(to, traffic));
+        for report in reports {
+            match report {
+                Report::Tally(tally) => self.all[partition].tally = tally,
+                Report::Silence(actor, silence) => cx.look_into(actor, silence),
+                Report::RealTime => cx.note_real_time(),
+                Report::Answer(number, answer) => self.questions.take_answer(cx, number, answer),
+                Report::Probe(session, spare, name) => self.probe(cx, (session, spare), &name),
+                Report::Leavers(ids, inviter) => self.take_leavers(cx, partition, ids, inviter),
+                Report::Settled(id) => self.leavers.settle(id),
+                Report::Cut(subjects, why) => cuts.push((subjects, why)),
+            }
+        }
+        cuts
+    }
+
+    pub(crate) fn connection_count(&self) -> u64 {
+        self.all.iter().map(|it| it.tally.connections).sum()
+    }
+
+    /// Whether one of them has yet to say that it refuses clients.
+    pub(crate) fn may_take_clients(&self) -> bool {
+        self.all.iter().any(|it| it.tally.takes_clients)
+    }
+
+    /// What the node's status says of the clients that were [ahead of their actors](crate::gateway::ahead).
+    pub(crate) fn warning(&self) -> Option<String> {
+        let count: usize = self.all.iter().map(|it| it.tally.subjects_ahead).sum();
+        (count > 0).then(|| {
+            format!(
+                "the clients of {count} subject(s) have resumed with turns that their actors lack; \
+                 unless they lie, disks have gone back and lost acknowledged turns"
+            )
+        })
+    }
+}
