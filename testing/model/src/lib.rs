@@ -9,6 +9,7 @@ pub mod front;
 pub mod garbage;
 pub mod handoff;
 pub mod leases;
+pub mod partitions;
 pub mod relays;
 pub mod rewinds;
 pub mod sealing;

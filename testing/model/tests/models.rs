@@ -7,6 +7,8 @@ use decant_model::front::{self, Front};
 use decant_model::garbage::{self, Garbage};
 use decant_model::handoff::{self, Handoff};
 use decant_model::leases::{self, Leases};
+use decant_model::partitions::checkpoints::{self, Checkpoints};
+use decant_model::partitions::links::{self, Links, Story};
 use decant_model::relays::{self, Relays};
 use decant_model::rewinds::{self, Rewinds};
 use decant_model::sealing::{self, Sealing};
@@ -20,6 +22,7 @@ const RESHAPED: Handoff = Handoff { deaths: 1, turns: 1, reshapes: 2, ..ONE_MOVE
 const TWO_REWINDS: Rewinds = Rewinds { asks: 2, deaths: 2, moves: 0, flaw: None };
 const REWIND_AND_MOVE: Rewinds = Rewinds { deaths: 1, moves: 1, ..TWO_REWINDS };
 const RELAYS: Relays = Relays { transactions: 3, faults: 2, flaw: None };
+const RETURN: Checkpoints = Checkpoints { stays: 2, turns: 1, cuts: 2, flaw: None };
 const LOST: &str = "nothing acknowledged is lost";
 
 #[track_caller]
@@ -227,5 +230,53 @@ fn a_founding_needs_each_of_its_rules() {
         (NoProxy, PROGRESS),
     ] {
         breaks(flaw, promise, check(Founding { flaw: Some(flaw) }));
+    }
+}
+
+#[test]
+fn partitions_share_a_log_and_its_checkpoints_though_a_shard_leaves_one_and_returns_to_another() {
+    holds("a shard that returns", check(RETURN));
+}
+
+#[test]
+fn a_shared_checkpoint_needs_each_of_its_rules() {
+    use checkpoints::Flaw::*;
+    for (flaw, promise) in [
+        (ReleaseAll, LOST),
+        (CutAtOnce, "a turn applies to its own state"),
+        (NoBarrier, LOST),
+        (KeepPieces, LOST),
+        (ChangesByPartition, LOST),
+        (SkipUnchanged, LOST),
+        (FreeBeforeLogged, LOST),
+        (NoteAtOwner, LOST),
+    ] {
+        breaks(flaw, promise, check(Checkpoints { flaw: Some(flaw), ..RETURN }));
+    }
+}
+
+#[test]
+fn partitions_keep_the_orders_that_a_link_promises() {
+    for story in [Story::Letters, Story::Attaches, Story::Move] {
+        holds(&format!("{story:?}"), check(Links { story, flaw: None }));
+    }
+}
+
+#[test]
+fn a_shared_link_needs_each_of_its_rules() {
+    use links::Flaw::*;
+    const CAUSE: &str = "a backup has no effect without its cause";
+    const COMMIT: &str = "a receiver knows the commit of each letter";
+    const ATTACH: &str = "an answer overtakes no attach";
+    for (flaw, story, promise) in [
+        (StampAtTheTurn, Story::Letters, CAUSE),
+        (CutAtThePartition, Story::Letters, CAUSE),
+        (TableApart, Story::Move, "a backup has every shard"),
+        (OneTellsOfTheCommit, Story::Letters, COMMIT),
+        (KeepTheLastCommit, Story::Letters, COMMIT),
+        (FirstAnswers, Story::Attaches, ATTACH),
+        (AnswerOvertakes, Story::Attaches, ATTACH),
+    ] {
+        breaks(flaw, promise, check(Links { story, flaw: Some(flaw) }));
     }
 }
