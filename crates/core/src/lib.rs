@@ -15,6 +15,7 @@ pub mod version;
 mod actor;
 mod backup;
 mod cache;
+mod checkpoints;
 mod cluster;
 mod cold_storage;
 mod context;

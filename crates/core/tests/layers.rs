@@ -26,6 +26,7 @@ const LAYERS: &[&[&str]] = &[
         "hold_points",
     ],
     &["log"],
+    &["checkpoints"],
     &["host", "gateway"],
     &["partition"],
     &["lending", "partitions"],

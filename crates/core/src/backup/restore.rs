@@ -11,8 +11,8 @@ use crate::api::errors::DataError;
 use crate::api::objects::{ObjectRequest, RequestId};
 use crate::context::Context;
 use crate::encoding::take_stored;
-use crate::host::Host;
-use crate::log::{Log, Record};
+use crate::host::{Host, Journal};
+use crate::log::Record;
 use crate::object_layout::{Sleep, Wake};
 use crate::recovery::check_index;
 use crate::time::WallTime;
@@ -40,7 +40,7 @@ impl Restore {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         host: &mut Host,
     ) -> Result<bool, DataError> {
         let mut rest = &self.records[..];

@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use super::Host;
 use super::actors::{Obstacle, Stopped};
 use super::shard::{Queue, Shard};
 use super::writes::Then;
+use super::{Host, Journal};
 use crate::api::errors::DataError;
 use crate::api::warning::Warning;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
-use crate::ids::{ActorId, Index, Range};
+use crate::ids::{ActorId, Range};
 use crate::load::Load;
-use crate::log::{Log, Payload, Record};
+use crate::log::{ChunkNumber, Payload, Record};
 use crate::object_layout::{Image, Place, Wake};
 
 impl Host {
@@ -22,7 +22,7 @@ impl Host {
     pub(crate) fn expect(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         range: Range,
         checks_states: bool,
     ) {
@@ -41,7 +41,7 @@ impl Host {
     pub(crate) fn take_in(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         (range, chunk): (Range, u32),
         record: Record,
     ) -> Result<(), DataError> {
@@ -67,14 +67,20 @@ impl Host {
     }
 
     /// Takes in an actor that is only in the object store.
-    pub(crate) fn log_place(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, place: Place) {
+    pub(crate) fn log_place(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Journal,
+        id: ActorId,
+        place: Place,
+    ) {
         self.storage.log_place(parts!(self, cx, log), id, place);
     }
 
     fn take_payload(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         id: ActorId,
         payload: Payload,
         bytes: Bytes,
@@ -138,8 +144,8 @@ impl Host {
     pub(crate) fn open(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
-        (record, hold): (ShardRecord, Index),
+        log: &mut Journal,
+        (record, hold): (ShardRecord, ChunkNumber),
         queue: Queue,
     ) {
         assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
@@ -154,7 +160,7 @@ impl Host {
     pub(super) fn start(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         record: ShardRecord,
         mut queue: Queue,
     ) {
@@ -172,7 +178,7 @@ impl Host {
     }
 
     /// Forgets a shard that won't come after all.
-    pub(crate) fn turn_away(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
+    pub(crate) fn turn_away(&mut self, cx: &mut Context, log: &mut Journal, range: Range) {
         self.moves.end_arrival(range);
         self.clear(cx, log, range);
     }

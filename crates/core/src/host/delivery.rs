@@ -2,9 +2,9 @@
 
 use decant_wire::{Address, Binding};
 
-use super::Host;
 use super::actors::{Need, Slot, State};
 use super::shard::Shard;
+use super::{Host, Journal};
 use crate::actor::{Actor, expired};
 use crate::api::aborts::Closure;
 use crate::api::calls::DEDUPLICATOR;
@@ -14,7 +14,7 @@ use crate::api::work::Quarantine;
 use crate::context::Context;
 use crate::encoding::Rope;
 use crate::ids::{ActorId, Range};
-use crate::log::{Log, Payload, Piece};
+use crate::log::{Payload, Piece};
 use crate::mail::{Envelope, Expiry, Mail, News, Outgoing, Receipt, SessionMail};
 use crate::time::{Instant, WallTime};
 
@@ -23,7 +23,7 @@ impl Host {
     pub(crate) fn receive(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         mut envelope: Envelope,
     ) -> Option<Envelope> {
         if let Mail::Letter { made_at, .. } = &mut envelope.mail {
@@ -82,7 +82,7 @@ impl Host {
     }
 
     /// Wakes or makes the actor that mail is for. Returns whether it has a slot now.
-    fn bring_in(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) -> bool {
+    fn bring_in(&mut self, cx: &mut Context, log: &mut Journal, envelope: &Envelope) -> bool {
         let id = envelope.to;
         // A sleeper has no open session, unless it was awake when it was stored.
         let is_in_vain = matches!(
@@ -138,7 +138,7 @@ impl Host {
         true
     }
 
-    pub(super) fn create(&mut self, log: &mut Log, id: ActorId, address: Address) {
+    pub(super) fn create(&mut self, log: &mut Journal, id: ActorId, address: Address) {
         let (actor, snapshot) = Actor::new(address);
         let image = snapshot.encode(Rope::default()).joined();
         let last_batch = log.append(&Piece::whole(id, Payload::Image, &image));
@@ -149,7 +149,13 @@ impl Host {
         }
     }
 
-    pub(super) fn lose(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, why: DataError) {
+    pub(super) fn lose(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Journal,
+        id: ActorId,
+        why: DataError,
+    ) {
         self.actors.lose(cx, id, why);
         self.effects.give_up_on(id);
         self.moves.arrival_mut(id).into_iter().for_each(|arrival| arrival.forget(id));
@@ -159,7 +165,7 @@ impl Host {
 
     /// Drops mail for an actor whose image is lost, but learns from it the actor's address, and which
     /// writers to call back.
-    fn refuse_for_lost(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) {
+    fn refuse_for_lost(&mut self, cx: &mut Context, log: &mut Journal, envelope: &Envelope) {
         if let Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } = &envelope.mail
         {
             self.actors.name_lost(envelope.to, address);
@@ -268,7 +274,7 @@ impl Host {
 
 /// Sends refusals once a commit has proved that this node still owns their actor. A deposed node
 /// knows nothing of newer sessions, and the objects that it points to may have been deleted.
-fn refuse(cx: &mut Context, log: &mut Log, mut refusals: Vec<Outgoing>) {
+fn refuse(cx: &mut Context, log: &mut Journal, mut refusals: Vec<Outgoing>) {
     if !refusals.is_empty() {
         let proof = log.next_batch();
         log.hold(cx, proof, &mut refusals);
@@ -308,7 +314,7 @@ mod tests {
     fn a_copy_of_a_letter_grows_old_though_no_pong_brings_its_writers_time() {
         let mut now = Now { instant: Instant(1), wall: WallTime(1) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
-        let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Log::default());
+        let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Journal::default());
         cx.clock.set(now.wall);
         let timeout = cx.config.session_timeout;
         let mail = gift("hero/bob".parse().unwrap(), now.wall + timeout * 5);
@@ -327,7 +333,7 @@ mod tests {
     fn a_log_that_cannot_commit_takes_no_new_actors_once_it_is_full() {
         let now = Now { instant: Instant(1), wall: WallTime(0) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
-        let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Log::default());
+        let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Journal::default());
         let name = "x".repeat(100);
         let is_made = |number: &usize| {
             let to = format!("hero/{name}{number}").parse().unwrap();

@@ -2,11 +2,10 @@
 
 use bytes::Bytes;
 
-use super::Host;
+use super::{Host, Journal};
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
 use crate::jobs::JobResult;
-use crate::log::Log;
 
 impl Host {
     /// It takes only one in a tick, since all visits are late on a node that is short of CPU time.
@@ -28,7 +27,7 @@ impl Host {
     pub(crate) fn log_fallback(
         &mut self,
         cx: &Context,
-        log: &mut Log,
+        log: &mut Journal,
         visit: JobId,
         entries: Vec<Bytes>,
     ) {
@@ -38,7 +37,7 @@ impl Host {
 
     /// Logs their entries as the batches have room, and drops those whose visit has ended. Like the save that it
     /// stands for, a fallback may use a disk's reserve.
-    pub(super) fn advance_fallbacks(&mut self, cx: &Context, log: &mut Log) {
+    pub(super) fn advance_fallbacks(&mut self, cx: &Context, log: &mut Journal) {
         while let Some((visit, entry)) = self.writes.fallbacks.pop_front() {
             let Some(id) = self.scheduler.actor_of(visit) else { continue };
             let is_in_burst = log.uncommitted_bytes() >= cx.config.burst_bytes();

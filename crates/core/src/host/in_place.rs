@@ -1,11 +1,10 @@
 //! Sweeps, confirmations and digests, which an idle actor mostly takes without a visit.
 
-use super::Host;
+use super::{Host, Journal};
 use crate::actor::Ageing;
 use crate::api::tuning::actors::DIGEST_PATIENCE;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId};
-use crate::log::Log;
 use crate::mail::{Envelope, IdleChannel, Outgoing};
 use crate::peer::{Announcement, Round, Traffic};
 use crate::time::Instant;
@@ -24,7 +23,7 @@ pub(super) struct Digest {
 
 impl Host {
     /// Whether the actor could run turns, and has nothing to do.
-    fn is_idle(&self, cx: &Context, log: &Log, id: ActorId) -> bool {
+    fn is_idle(&self, cx: &Context, log: &Journal, id: ActorId) -> bool {
         self.actors.get(id).is_some_and(|slot| slot.idle_actor().is_some() && !slot.has_work())
             && self.shards.runs(id)
             && super::visits::may_run(cx, log)
@@ -34,7 +33,7 @@ impl Host {
     pub(super) fn age_in_place(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         id: ActorId,
         is_idle: bool,
     ) -> bool {
@@ -58,7 +57,7 @@ impl Host {
     pub(super) fn confirm_in_place(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         envelope: Envelope,
     ) -> Option<Envelope> {
         let id = envelope.to;
@@ -89,7 +88,7 @@ impl Host {
         self.digests.push(Digest { gateway, round, channels, compared, others, patient_until });
     }
 
-    pub(super) fn answer_digests(&mut self, cx: &mut Context, log: &Log) {
+    pub(super) fn answer_digests(&mut self, cx: &mut Context, log: &Journal) {
         for mut digest in std::mem::take(&mut self.digests) {
             if self.compare(cx, log, &mut digest) {
                 let answer = Announcement::Digested(digest.round, digest.others);
@@ -101,7 +100,7 @@ impl Host {
     }
 
     /// Returns whether it has come to the end.
-    fn compare(&mut self, cx: &Context, log: &Log, digest: &mut Digest) -> bool {
+    fn compare(&mut self, cx: &Context, log: &Journal, digest: &mut Digest) -> bool {
         while let Some(channel) = digest.channels.get(digest.compared) {
             let (id, mut matches) = (channel.actor, false);
             if self.is_idle(cx, log, id) {
@@ -123,7 +122,7 @@ impl Host {
     fn finish_in_place(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         id: ActorId,
         mut outputs: Vec<Outgoing>,
     ) {

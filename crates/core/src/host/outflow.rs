@@ -10,14 +10,15 @@ use std::collections::BTreeMap;
 
 use crate::api::tuning::credit::{FEW_DELIVERIES, HELD_DELIVERIES, SHORTAGE_LASTS};
 use crate::context::Context;
-use crate::ids::{Index, NodeId};
+use crate::ids::NodeId;
+use crate::log::ChunkNumber;
 use crate::mail::{News, Outgoing};
 use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Outflow {
     /// How many wait for each batch of the log, and for all.
-    held: BTreeMap<Index, usize>,
+    held: BTreeMap<ChunkNumber, usize>,
     all_held: usize,
     /// The nodes whose links have much mail waiting.
     slow_links: Vec<NodeId>,
@@ -43,7 +44,7 @@ impl Audience {
 
 impl Outflow {
     /// Counts the outputs of a visit, which leave once this batch is committed.
-    pub(super) fn hold(&mut self, batch: Index, outputs: &[Outgoing]) -> Audience {
+    pub(super) fn hold(&mut self, batch: ChunkNumber, outputs: &[Outgoing]) -> Audience {
         let dispatches = outputs.iter().filter_map(|output| match output {
             Outgoing::ToGateway(node, dispatch) => Some((*node, dispatch)),
             _ => None,
@@ -67,7 +68,7 @@ impl Outflow {
     }
 
     /// Forgets what is committed. Returns whether an actor that had to wait may go on now.
-    pub(super) fn release(&mut self, committed: Index) -> bool {
+    pub(super) fn release(&mut self, committed: ChunkNumber) -> bool {
         let was_full = self.is_full();
         while let Some(first) = self.held.first_entry().filter(|it| *it.key() <= committed) {
             self.all_held -= first.remove();
@@ -114,8 +115,8 @@ mod tests {
         let news = News::View(ViewNews::Change { base, version, is_whole: false, body });
         let receipt = Receipt::of_refusal(SessionId(1), Binding(0), 0);
         let mut outflow = Outflow::default();
-        let room = outflow.hold(Index(1), &[Outgoing::news(NodeId(1), receipt, news)]);
-        outflow.hold(Index(1), &deliveries(1, HELD_DELIVERIES + 1));
+        let room = outflow.hold(ChunkNumber(1), &[Outgoing::news(NodeId(1), receipt, news)]);
+        outflow.hold(ChunkNumber(1), &deliveries(1, HELD_DELIVERIES + 1));
         assert!(!outflow.holds_up(&room));
         outflow.set_slow_links(vec![NodeId(1)]);
         assert!(outflow.holds_up(&room));
@@ -124,18 +125,18 @@ mod tests {
     #[test]
     fn only_actors_that_deliver_much_wait_and_only_for_their_own_links() {
         let mut outflow = Outflow::default();
-        let small = outflow.hold(Index(1), &deliveries(1, FEW_DELIVERIES));
-        let elsewhere = outflow.hold(Index(1), &deliveries(2, 100));
-        let large = outflow.hold(Index(2), &deliveries(1, HELD_DELIVERIES + 1));
+        let small = outflow.hold(ChunkNumber(1), &deliveries(1, FEW_DELIVERIES));
+        let elsewhere = outflow.hold(ChunkNumber(1), &deliveries(2, 100));
+        let large = outflow.hold(ChunkNumber(2), &deliveries(1, HELD_DELIVERIES + 1));
         let held_up =
             |outflow: &Outflow| [&small, &elsewhere, &large].map(|it| outflow.holds_up(it));
-        assert!(!outflow.release(Index(1)));
+        assert!(!outflow.release(ChunkNumber(1)));
         assert_eq!(held_up(&outflow), [false, true, true]);
-        assert!(outflow.release(Index(2)));
+        assert!(outflow.release(ChunkNumber(2)));
         outflow.set_slow_links(vec![NodeId(1)]);
         assert_eq!(held_up(&outflow), [false, false, true]);
         outflow.set_slow_links(Vec::new());
-        assert!(outflow.release(Index(2)));
+        assert!(outflow.release(ChunkNumber(2)));
         assert_eq!(held_up(&outflow), [false; 3]);
     }
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use super::Host;
 use super::actors::{Obstacle, Slot, Stopped};
 use super::shard::Gate;
 use super::shard::Shard;
+use super::{Host, Journal};
 use crate::actor::Setup;
 use crate::api::aborts::Closure;
 use crate::api::operator::{MemoryAudit, MemoryStatus};
@@ -13,7 +13,6 @@ use crate::api::work::Quarantined;
 use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Load;
-use crate::log::Log;
 use crate::mail::{Envelope, Mail};
 use crate::time::Instant;
 
@@ -109,7 +108,7 @@ impl Host {
 
     /// Whether [`save_all`](Self::save_all) has reached every actor, and the log has committed
     /// that.
-    pub(crate) fn has_saved_all(&self, log: &Log) -> bool {
+    pub(crate) fn has_saved_all(&self, log: &Journal) -> bool {
         // Later turns show nothing before their commit, and may never all be committed at once.
         let last = |slot: &Slot| slot.last_batch.min(self.caught_up_by.unwrap_or(slot.last_batch));
         let is_saved = |slot: &Slot| slot.has_caught_up() && last(slot) <= log.committed();
@@ -181,7 +180,7 @@ impl Host {
     pub(crate) fn committed_shards(
         &self,
         cx: &Context,
-        log: &Log,
+        log: &Journal,
     ) -> impl Iterator<Item = (Range, Generation)> {
         let counts = |shard: &&Shard| {
             let (record, hold) = (shard.record(), shard.hold());

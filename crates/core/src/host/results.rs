@@ -6,13 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::Host;
 use super::actors::State;
 use super::writes::{Then, size_class};
+use super::{Host, Journal};
 use crate::actor::{Interim, Report};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::log::Log;
 
 /// Results wait only behind those of their own sort.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,7 +85,13 @@ impl Host {
     }
 
     /// Logs a part of a visit's result, now or once there is room. The report finishes the visit.
-    pub(super) fn log_part(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, part: Part) {
+    pub(super) fn log_part(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Journal,
+        id: ActorId,
+        part: Part,
+    ) {
         let (sort, bytes) = (self.sort_of(id, &part), part.bytes());
         let is_first = !self.results.parts.contains_key(&id);
         if is_first && (bytes == 0 || self.may_skip_the_line(cx, log, sort, bytes)) {
@@ -110,7 +115,7 @@ impl Host {
         Sort { may_wait_for_the_store, size_class: size_class(part.bytes()) }
     }
 
-    pub(super) fn advance_results(&mut self, cx: &mut Context, log: &mut Log) {
+    pub(super) fn advance_results(&mut self, cx: &mut Context, log: &mut Journal) {
         while let Some(sort) = Vec::from_iter(self.results.lines.keys().copied())
             .into_iter()
             .find(|sort| self.reserve(cx, log, *sort, self.results.first_bytes(*sort)))
@@ -124,13 +129,13 @@ impl Host {
         }
     }
 
-    fn may_skip_the_line(&mut self, cx: &Context, log: &Log, sort: Sort, bytes: usize) -> bool {
+    fn may_skip_the_line(&mut self, cx: &Context, log: &Journal, sort: Sort, bytes: usize) -> bool {
         !self.results.lines.contains_key(&sort) && self.reserve(cx, log, sort, bytes)
     }
 
     /// Takes room for so many bytes, if there is some. A disk that is short still has its reserve. A little
     /// of that goes to the turns that had begun, since an actor whose result waits can't move.
-    fn reserve(&mut self, cx: &Context, log: &Log, sort: Sort, bytes: usize) -> bool {
+    fn reserve(&mut self, cx: &Context, log: &Journal, sort: Sort, bytes: usize) -> bool {
         let most = cx.config.burst_bytes();
         if log.uncommitted_bytes() >= most || self.writes.bytes_like(bytes) >= most / 2 {
             return false;
@@ -140,7 +145,7 @@ impl Host {
             return false;
         }
         let overdrawn = &mut self.results.overdrawn_bytes;
-        match log.lacks_disk_room(cx) {
+        match log.lacks_disk_room() {
             false => *overdrawn = 0,
             true if log.has_exhausted_a_disk() => return false,
             true if !sort.may_wait_for_the_store => {}
@@ -150,7 +155,7 @@ impl Host {
         true
     }
 
-    fn write_part(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, part: Part) {
+    fn write_part(&mut self, cx: &mut Context, log: &mut Journal, id: ActorId, part: Part) {
         match part {
             Part::Interim(interim) => self.write_interim(cx, log, id, interim),
             Part::Report(mut report) => {

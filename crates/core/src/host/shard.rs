@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use crate::api::tuning::turns::QUEUE_BYTES;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
-use crate::ids::{ActorId, Index, NodeId, Range};
-use crate::log::Copier;
+use crate::ids::{ActorId, NodeId, Range};
+use crate::log::{ChunkNumber, Copier};
 use crate::mail::{Envelope, Mail};
 use crate::peer::Traffic;
 use crate::time::Instant;
@@ -16,7 +16,7 @@ pub(crate) struct Shard {
     gate: Gate,
     /// The batch with the `Hold` record for this shard. None of the shard's outputs leaves before
     /// that is committed.
-    hold: Index,
+    hold: ChunkNumber,
     /// Present while the shard is copied to the target of a move.
     copier: Option<Box<Copier>>,
     /// Whether a move, a split or a merge may still change the shard's record.
@@ -91,7 +91,7 @@ impl Queue {
 }
 
 impl Shard {
-    pub(super) fn new(record: ShardRecord, hold: Index, changed_at: Instant) -> Self {
+    pub(super) fn new(record: ShardRecord, hold: ChunkNumber, changed_at: Instant) -> Self {
         let (gate, copier) = (Gate::Open, None);
         let (busy, overlong_pauses, late_claims) = Default::default();
         Self { record, gate, hold, copier, busy, changed_at, overlong_pauses, late_claims }
@@ -133,7 +133,7 @@ impl Shard {
     }
 
     /// The batch that the shard's outputs must wait for.
-    pub(super) fn hold(&self) -> Index {
+    pub(super) fn hold(&self) -> ChunkNumber {
         self.hold
     }
 

@@ -2,12 +2,12 @@
 
 use decant_wire::Address;
 
-use super::Host;
 use super::actors::{Obstacle, SnapshotJob, State};
 use super::moves::Moves;
 use super::results::Part;
 use super::scheduler::{Class, Running};
 use super::shard::Gate;
+use super::{Host, Journal};
 use crate::actor::{Chores, Interim, Report, Terms, Visit};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
@@ -18,17 +18,16 @@ use crate::api::warning::Warning;
 use crate::api::work::{Caller, JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::log::Log;
 use crate::mail::Outgoing;
 
 /// Whether the node may run turns.
-pub(super) fn may_run(cx: &Context, log: &Log) -> bool {
-    log.has_lease(cx) && !log.is_over_its_limit(cx) && cx.clock.is_set()
+pub(super) fn may_run(cx: &Context, log: &Journal) -> bool {
+    log.has_lease(cx) && !log.is_over_its_limit() && cx.clock.is_set()
 }
 
 impl Host {
     /// Hands out as many visits as the workers have room for.
-    pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Log) {
+    pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Journal) {
         let may_run = may_run(cx, log);
         if may_run {
             self.actors.unblock(Obstacle::Log, Range::ALL);
@@ -80,7 +79,7 @@ impl Host {
     fn visit(
         &mut self,
         cx: &mut Context,
-        log: &Log,
+        log: &Journal,
         id: ActorId,
         (lane, class): (Lane, Class),
         runs_turns: bool,
@@ -158,7 +157,7 @@ impl Host {
     pub(crate) fn take_interim(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         job: JobId,
         interim: Interim,
     ) {
@@ -170,7 +169,7 @@ impl Host {
     pub(super) fn write_interim(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         id: ActorId,
         Interim { entries, mut outputs }: Interim,
     ) {
@@ -187,7 +186,7 @@ impl Host {
     pub(crate) fn take_report(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         job: JobId,
         mut report: Box<Report>,
     ) {
@@ -233,7 +232,7 @@ impl Host {
     pub(super) fn finish_visit(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         id: ActorId,
         report: &mut Report,
     ) {
@@ -280,7 +279,13 @@ impl Host {
     }
 
     /// Has the log send a visit's outputs once it has committed what they depend on.
-    fn hold_outputs(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, report: &mut Report) {
+    fn hold_outputs(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Journal,
+        id: ActorId,
+        report: &mut Report,
+    ) {
         let slot = self.actors.get_mut(id).expect("it was visited");
         report.outputs.retain(|output| {
             let Outgoing::Effect { address, effect, work, originator, .. } = output else {

@@ -8,16 +8,17 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 
-use super::Host;
 use super::actors::{Slot, State};
+use super::{Host, Journal};
 use crate::actor::Report;
 use crate::api::tuning::log::PIECE_BYTES;
 use crate::api::tuning::turns::LARGE_BYTES;
 use crate::api::work::JobId;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::log::{Log, Payload, Piece, Pieces};
+use crate::log::{Payload, Piece, Pieces};
 use crate::object_layout::Image;
+use crate::time::Instant;
 
 /// What happens once a payload is in the log.
 pub(super) enum Then {
@@ -30,7 +31,7 @@ pub(super) enum Then {
 }
 
 struct Write {
-    number: u64,
+    began: Instant,
     payload: Payload,
     bytes: Bytes,
     pieces: Pieces,
@@ -43,9 +44,6 @@ pub(super) struct Writes {
     /// The entries of [fallbacks](super::fallbacks) that wait for room, each with the visit that it is for.
     pub(super) fallbacks: VecDeque<(JobId, Bytes)>,
     queue: VecDeque<Write>,
-    begun: u64,
-    /// The last of the writes that a checkpoint lets finish first, so that none is restarted twice.
-    awaited: Option<u64>,
 }
 
 /// Entries that are one piece have the class 0. Others share theirs only with those of a like size.
@@ -67,19 +65,16 @@ impl Writes {
         self.queue.iter().any(|write| range.contains(write.pieces.actor))
     }
 
-    /// Returns whether a checkpoint may be cut now. If so, every large write starts again, because
-    /// a recovery may begin after its first pieces.
-    pub(super) fn make_way_for_cut(&mut self) -> bool {
-        if let Some(oldest) = self.queue.iter().map(|write| write.number).min()
-            && oldest <= *self.awaited.get_or_insert(self.begun)
-        {
-            return false;
-        }
-        self.awaited = None;
+    /// When the oldest began.
+    pub(super) fn oldest(&self) -> Option<Instant> {
+        self.queue.iter().map(|write| write.began).min()
+    }
+
+    /// A recovery may begin at the cut of a checkpoint, and so after their first pieces.
+    pub(super) fn begin_again(&mut self) {
         for Write { payload, bytes, pieces, .. } in &mut self.queue {
             *pieces = Pieces::new(pieces.actor, *payload, bytes.clone().into());
         }
-        true
     }
 
     pub(super) fn cancel(&mut self, range: Range) -> impl Send + use<> {
@@ -94,7 +89,7 @@ impl Host {
     pub(super) fn write_entries(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         id: ActorId,
         entries: impl Deref<Target = [u8]> + Into<Bytes> + Into<Vec<u8>>,
         mut then: Then,
@@ -117,7 +112,7 @@ impl Host {
     /// Returns the entries, unless the actor's image keeps them.
     pub(super) fn write_at_once<E: Deref<Target = [u8]> + Into<Bytes>>(
         &mut self,
-        log: &mut Log,
+        log: &mut Journal,
         id: ActorId,
         entries: E,
     ) -> Option<E> {
@@ -139,7 +134,7 @@ impl Host {
     pub(super) fn write(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         id: ActorId,
         bytes: Bytes,
         then: Then,
@@ -149,18 +144,17 @@ impl Host {
         if matches!(then, Then::Report(_)) {
             self.actors.enter(id, State::Writing);
         }
-        self.writes.begun += 1;
         let pieces = Pieces::new(id, payload, bytes.clone().into());
-        let write = Write { number: self.writes.begun, payload, bytes, pieces, then };
+        let write = Write { began: cx.now.instant, payload, bytes, pieces, then };
         match write.bytes.len() > PIECE_BYTES {
             true => self.writes.queue.push_back(write),
             false => self.write_piece(cx, log, write),
         }
     }
 
-    pub(super) fn advance_writes(&mut self, cx: &mut Context, log: &mut Log) {
+    pub(super) fn advance_writes(&mut self, cx: &mut Context, log: &mut Journal) {
         self.advance_fallbacks(cx, log);
-        let has_room = |log: &Log, write: &Write| match write.then {
+        let has_room = |log: &Journal, write: &Write| match write.then {
             Then::Follow(_) => log.has_room_to_follow(),
             _ => log.has_room_for_bulk(),
         };
@@ -171,7 +165,7 @@ impl Host {
         }
     }
 
-    fn write_piece(&mut self, cx: &mut Context, log: &mut Log, mut write: Write) {
+    fn write_piece(&mut self, cx: &mut Context, log: &mut Journal, mut write: Write) {
         log.append_piece(&mut write.pieces);
         if !write.pieces.is_done() {
             return self.writes.queue.push_back(write);
@@ -184,7 +178,12 @@ impl Host {
     }
 
     /// Notes that entries were logged, and returns the image that they must be added to.
-    pub(super) fn add_entries(&mut self, log: &mut Log, id: ActorId, entries: &[u8]) -> &mut Image {
+    pub(super) fn add_entries(
+        &mut self,
+        log: &mut Journal,
+        id: ActorId,
+        entries: &[u8],
+    ) -> &mut Image {
         let slot = self.actors.get_mut(id).expect("only an actor that is awake has new entries");
         self.storage.before_entries(id, slot, entries);
         slot.last_batch = log.next_batch();
@@ -194,7 +193,7 @@ impl Host {
         &mut slot.image
     }
 
-    fn after_write(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, then: Then) {
+    fn after_write(&mut self, cx: &mut Context, log: &mut Journal, id: ActorId, then: Then) {
         match then {
             Then::Report(mut report) => {
                 self.finish_visit(cx, log, id, &mut report);
@@ -206,37 +205,5 @@ impl Host {
                 self.follow(id, Bytes::new());
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn begin(writes: &mut Writes) {
-        writes.begun += 1;
-        let (payload, bytes) = (Payload::Entries, Bytes::from(vec![0; 2 * PIECE_BYTES]));
-        let pieces = Pieces::new(ActorId(1), payload, bytes.clone().into());
-        let number = writes.begun;
-        writes.queue.push_back(Write {
-            number,
-            payload,
-            bytes,
-            pieces,
-            then: Then::Follow(Bytes::new()),
-        });
-    }
-
-    #[test]
-    fn a_checkpoint_waits_for_all_writes_that_were_under_way_and_for_no_later_one() {
-        let mut writes = Writes::default();
-        (0..3).for_each(|_| begin(&mut writes));
-        let may_cut = [(); 4].map(|()| {
-            let may_cut = writes.make_way_for_cut();
-            writes.queue.pop_front();
-            begin(&mut writes);
-            may_cut
-        });
-        assert_eq!(may_cut, [false, false, false, true]);
     }
 }

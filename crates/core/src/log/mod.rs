@@ -1,6 +1,6 @@
 //! The turn log. No output of a turn leaves the node until two of three disks have the turn.
 //!
-//! - `writer` gathers this node's records into batches, and holds outputs back until they commit.
+//! - `writer` gathers this node's records into batches. A host gives it those in a `chunk` at a time.
 //! - `replication` carries the batches of one segment to its replicas.
 //! - `backfill` gives new replicas the old batches, if no checkpoint makes those needless.
 //! - `chain` decides when to open a segment and when to drop the old ones, and `choice` who keeps
@@ -11,6 +11,7 @@
 mod backfill;
 mod chain;
 mod choice;
+mod chunk;
 mod copier;
 pub(crate) mod format8;
 
@@ -26,6 +27,7 @@ mod seating;
 mod writer;
 
 pub(crate) use chain::Chain;
+pub(crate) use chunk::{Chunk, ChunkNumber, Commit, LogStatus, Uncommitted};
 pub(crate) use copier::Copier;
 
 pub(crate) use proxy::Proxy;

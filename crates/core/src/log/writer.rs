@@ -1,7 +1,6 @@
-//! This node's own log. It commits records in batches, holds outputs back until their batch is
-//! committed, and tracks the lease.
+//! This node's own log. It commits records in batches, and tracks the lease.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,21 +8,20 @@ use bytes::Bytes;
 use crate::object_layout::ObjectId;
 use crate::peer::log::{Needed, ToLeader, ToReplica};
 
+use super::chunk::{Chunk, LogStatus};
 use super::lease::Lease;
-use super::record::{Pieces, Record};
+use super::record::Record;
 use super::replica;
 use super::replication::Leader;
 use crate::api::disk::Room;
 use crate::api::operator::Notice;
 use crate::api::tuning::log::{
     BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, COMMITS_TO_BE_STUCK, QUIET_INTERVALS,
-    UNCOMMITTED_BYTES, VISITS_BATCH_BYTES,
 };
 use crate::context::Context;
 use crate::detours;
 use crate::encoding::{encode_into, take_stored};
 use crate::ids::{Generation, Index, NodeId, SegmentId};
-use crate::mail::{Mail, Outgoing};
 use crate::peer::Traffic;
 use crate::range_map::RangeMap;
 use crate::time::Instant;
@@ -66,11 +64,6 @@ pub(crate) struct Log {
     last_commit: Duration,
     lease: Lease,
     lease_until: Instant,
-    /// The outputs that are held back, with the batch that they wait for and the time since when.
-    held: BTreeMap<Index, (Instant, Vec<Outgoing>)>,
-    /// How many the last commit let go. The next batch likely has as many.
-    last_outputs: usize,
-
     /// What its records come to, for a checkpoint to repeat.
     holds: RangeMap<Generation>,
     /// The number of the next checkpoint.
@@ -116,8 +109,31 @@ impl Log {
     /// Whether a batch has waited for a whole lease, and far longer than the last one did. A new log has no
     /// lease yet, and isn't stuck.
     pub(crate) fn is_stuck(&self, cx: &Context) -> bool {
+        self.stuck_at(cx).is_some_and(|time| cx.is_past(time))
+    }
+
+    fn stuck_at(&self, cx: &Context) -> Option<Instant> {
         let patience = cx.config.lease.max(self.last_commit * COMMITS_TO_BE_STUCK);
-        self.in_flight.front().is_some_and(|oldest| cx.is_past(oldest.sent + patience))
+        self.in_flight.front().map(|oldest| oldest.sent + patience)
+    }
+
+    pub(crate) fn status(&self, cx: &Context) -> LogStatus {
+        let sent_bytes = self.in_flight.iter().map(|it| it.batch.len()).sum::<usize>();
+        let is_exhausted = |replica| self.short_of_room[&replica] == Room::Exhausted;
+        LogStatus {
+            is_open: self.is_open(),
+            lease_until: self.lease_until,
+            stuck_at: self.stuck_at(cx),
+            open_bytes: self.open.len(),
+            uncommitted_bytes: sent_bytes + self.open.len(),
+            is_too_long: self.is_too_long(cx),
+            disk_room: self.disk_room(cx),
+            has_exhausted_a_disk: self.short_replicas().any(is_exhausted),
+        }
+    }
+
+    pub(super) fn replicas(&self) -> &[NodeId] {
+        self.segment.as_ref().map_or(&[], |segment| &segment.replicas)
     }
 
     /// Asks for a lease apart from any batch, if those commit but are too slow to keep it up.
@@ -143,27 +159,6 @@ impl Log {
         }
     }
 
-    pub(crate) fn uncommitted_bytes(&self) -> usize {
-        self.in_flight.iter().map(|it| it.batch.len()).sum::<usize>() + self.open.len()
-    }
-
-    pub(crate) fn has_room(&self) -> bool {
-        self.uncommitted_bytes() < UNCOMMITTED_BYTES
-    }
-
-    pub(crate) fn has_room_for_large_visits(&self) -> bool {
-        self.open.len() < VISITS_BATCH_BYTES && self.has_room()
-    }
-
-    /// The source of a move goes on writing meanwhile, or its players wait. This node's own visits keep some room.
-    pub(crate) fn has_room_to_follow(&self) -> bool {
-        self.open.len() < VISITS_BATCH_BYTES / 2 && self.has_room()
-    }
-
-    pub(crate) fn has_room_for_bulk(&self) -> bool {
-        self.open.len() < BULK_BATCH_BYTES && self.has_room()
-    }
-
     /// Whether each other replica of the newest segment has stored something of it.
     pub(super) fn has_reached_all_replicas(&self) -> bool {
         self.segment.as_ref().is_some_and(|Segment { id, first, leader, replicas, .. }| {
@@ -178,7 +173,11 @@ impl Log {
 
     /// Whether no turn may add to it, because it might fill the disks.
     pub(crate) fn is_over_its_limit(&self, cx: &Context) -> bool {
-        self.untrimmable_bytes() > cx.config.log_limit_bytes || self.lacks_disk_room(cx)
+        self.is_too_long(cx) || self.lacks_disk_room(cx)
+    }
+
+    fn is_too_long(&self, cx: &Context) -> bool {
+        self.untrimmable_bytes() > cx.config.log_limit_bytes
     }
 
     pub(crate) fn note_room(&mut self, replica: NodeId, room: Room) {
@@ -189,8 +188,7 @@ impl Log {
     }
 
     fn short_replicas(&self) -> impl Iterator<Item = NodeId> {
-        let replicas = self.segment.iter().flat_map(|segment| &segment.replicas);
-        replicas.filter(|replica| self.short_of_room.contains_key(replica)).copied()
+        self.replicas().iter().filter(|replica| self.short_of_room.contains_key(replica)).copied()
     }
 
     /// Whether a replica's disk is short of room, so that the log may soon take no more.
@@ -201,15 +199,14 @@ impl Log {
     /// Whether it must be trimmed before it grows, because a replica's disk is short of room. A log
     /// that is small goes on, so a disk that other logs have filled stops nobody for good.
     pub(crate) fn lacks_disk_room(&self, cx: &Context) -> bool {
+        self.disk_room(cx).is_some_and(|room| room < 0)
+    }
+
+    fn disk_room(&self, cx: &Context) -> Option<i64> {
         let sent = self.older_bytes + self.segment.as_ref().map_or(0, |segment| segment.bytes);
         let kept = if self.is_freed_in_place() { self.untrimmable_bytes() } else { sent };
         let size = kept + self.open.len() as u64;
-        self.has_a_short_disk() && size > cx.config.small_log_bytes()
-    }
-
-    /// Whether even the reserve for turns that have begun is used up.
-    pub(crate) fn has_exhausted_a_disk(&self) -> bool {
-        self.short_replicas().any(|it| self.short_of_room[&it] == Room::Exhausted)
+        self.has_a_short_disk().then(|| cx.config.small_log_bytes() as i64 - size as i64)
     }
 
     /// Says whether the replicas may free what the last checkpoint covers, and tells them so.
@@ -250,20 +247,27 @@ impl Log {
             || (self.frees_in_place && self.lacks_disk_room(cx))
     }
 
-    /// Adds a record, and says which batch it is in.
+    /// Adds a record that belongs to no host, and says which batch it is in.
     pub(crate) fn append(&mut self, record: &Record) -> Index {
-        match *record {
-            Record::Hold { range, generation } => self.holds.insert(range, generation),
-            Record::Clear(range) => self.holds.remove(range),
-            _ => {}
-        }
         encode_into(&mut self.open, record);
-        self.next_batch()
+        self.wanted = true;
+        self.open_batch()
     }
 
-    pub(crate) fn append_piece(&mut self, pieces: &mut Pieces) {
-        pieces.write_next(&mut self.open);
+    /// Takes the records out of a host's chunk, and says which batch they are in.
+    pub(super) fn join(&mut self, chunk: &mut Chunk) -> Index {
+        for (range, generation) in chunk.holds.drain(..) {
+            match generation {
+                Some(generation) => self.holds.insert(range, generation),
+                None => self.holds.remove(range),
+            }
+        }
+        match self.open.is_empty() {
+            true => std::mem::swap(&mut self.open, &mut chunk.records),
+            false => self.open.append(&mut chunk.records),
+        }
         self.wanted = true;
+        self.open_batch()
     }
 
     /// The batch that the next record would be in.
@@ -322,23 +326,6 @@ impl Log {
 
     pub(crate) fn checkpoint(&self) -> Index {
         self.checkpoint
-    }
-
-    /// Returns a batch that has not been sent yet. Once it is committed, that proves that this node
-    /// still owned its shards at the time of this call.
-    pub(crate) fn next_batch(&mut self) -> Index {
-        self.wanted = true;
-        self.proposed.next()
-    }
-
-    /// Lets `outputs` leave, in order, once the batch `index` is committed.
-    pub(crate) fn hold(&mut self, cx: &mut Context, index: Index, outputs: &mut Vec<Outgoing>) {
-        if index <= self.committed {
-            outputs.drain(..).for_each(|outgoing| cx.release(outgoing));
-        } else if !outputs.is_empty() {
-            let empty = || (cx.now.instant, Vec::with_capacity(self.last_outputs * 5 / 4));
-            self.held.entry(index).or_insert_with(empty).1.append(outputs);
-        }
     }
 
     /// Sends the next batch without waiting for the commit interval, because players are waiting
@@ -449,27 +436,7 @@ impl Log {
             self.last_commit = took;
             cx.note_commit(took);
             cx.notice(Notice::Commit(took));
-            let (since, outputs) = self.held.remove(&proposal.index).unwrap_or_default();
-            self.last_outputs = outputs.len();
-            segment.tell_witnesses(cx, proposal.index, &outputs);
-            release(cx, since, outputs);
             self.in_flight.pop_front();
-        }
-    }
-}
-
-/// Lets outputs leave, except for letters that a stalled log has held for long. Their sender may
-/// have moved and finished the stream meanwhile, and a receiver that has forgotten it would run
-/// them again. A sender that is still here sends them anew.
-///
-/// The second link of a detour may hold a letter for three eighths of the timeout, which the log
-/// then does without.
-fn release(cx: &mut Context, since: Instant, outputs: Vec<Outgoing>) {
-    let has_waited = |part| cx.is_past(since + cx.config.session_timeout / part);
-    let stale = has_waited(2) || (has_waited(8) && cx.paths.has_detours());
-    for outgoing in outputs {
-        if !(stale && matches!(outgoing, Outgoing::ToActor(_, Mail::Letter { .. }))) {
-            cx.release(outgoing);
         }
     }
 }
@@ -504,18 +471,6 @@ impl Segment {
         self.replicas.iter().copied().filter(|it| *it != self.id.writer)
     }
 
-    /// Tells the nodes that get the `outputs` of a batch, and not the batch, that it is committed.
-    fn tell_witnesses(&self, cx: &mut Context, committed: Index, outputs: &[Outgoing]) {
-        let receivers = outputs.iter().filter_map(|output| match output {
-            Outgoing::ToGateway(node, _) => Some(*node),
-            Outgoing::ToActor(actor, _) => cx.routes.get(*actor).map(|route| route.owner),
-            Outgoing::Effect { .. } => None,
-        });
-        for node in BTreeSet::from_iter(receivers.filter(|it| !self.replicas.contains(it))) {
-            cx.send(node, Traffic::Committed(self.id.writer, committed));
-        }
-    }
-
     pub(super) fn send(&mut self, cx: &mut Context) {
         while let Some((replica, message)) = self.leader.poll_message() {
             let (segment, first, replicas) = (self.id, self.first, self.replicas.clone());
@@ -530,64 +485,5 @@ impl Segment {
         {
             replica::write(cx, self.id, index, batch);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::api::config::{Config, Identity};
-    use crate::cluster::routes::Route;
-    use crate::ids::{ActorId, Generation, Range, StreamId};
-    use crate::mail::{Content, Letter};
-    use crate::time::{Now, WallTime};
-
-    fn leaves_after(stall: Duration, has_a_detour: bool) -> bool {
-        let (me, now) = (NodeId(1), Now { instant: Instant(1_000_000), wall: WallTime(0) });
-        let cx = &mut Context::new(Config::default(), Identity::for_test(me), 0, now);
-        cx.routes.learn(Route { range: Range::ALL, owner: me, generation: Generation(1) });
-        if has_a_detour {
-            cx.paths.doubt(NodeId(2), now.instant).detour = Some((NodeId(3), now.instant));
-        }
-        let (mut log, segment) = (Log::default(), SegmentId { writer: me, number: 0 });
-        log.open_segment(cx, segment, vec![me]);
-        let (from, to) = ("room/1".parse().unwrap(), "room/2".parse().unwrap());
-        let letter = Letter {
-            from,
-            stream: StreamId(1),
-            seq: 1,
-            acked: 0,
-            content: Content::Goodbye,
-            originator: Default::default(),
-            salvaged_from: None,
-            may_not_create: false,
-        };
-        let batch = log.next_batch();
-        log.hold(
-            cx,
-            batch,
-            &mut vec![Outgoing::ToActor(
-                ActorId(2),
-                Mail::Letter { to, letter, is_probe: false, made_at: Some(cx.clock.time()) },
-            )],
-        );
-        log.flush(cx, false);
-        cx.facts_mut().now.instant = cx.after(stall);
-        log.synced(cx, segment, batch);
-        cx.poll_loopback().is_some()
-    }
-
-    #[test]
-    fn a_letter_that_waited_until_its_stream_could_be_forgotten_is_dropped() {
-        assert!(leaves_after(Duration::from_secs(1), false));
-        assert!(!leaves_after(Config::default().session_timeout, false));
-    }
-
-    #[test]
-    fn a_letter_may_wait_less_if_it_may_have_two_links_before_it() {
-        let quarter = Config::default().session_timeout / 4;
-        assert!(leaves_after(quarter, false));
-        assert!(leaves_after(Duration::from_secs(1), true));
-        assert!(!leaves_after(quarter, true));
     }
 }

@@ -95,7 +95,12 @@ impl Node {
             }
             Command::Backup(step) => {
                 if let BackupOrder::Cut(number) = step {
-                    self.backup.cut(cx, (&self.log, &self.chain, &self.host), number);
+                    self.backup.cut(
+                        cx,
+                        (&self.log, &self.chain),
+                        (&self.host, &self.journal),
+                        number,
+                    );
                 }
                 let status = self.backup.obey(cx, step, order.map(|it| it.id));
                 self.placement.drain.note_backup(cx, self.backup.needs_log());
@@ -119,6 +124,7 @@ impl Node {
             Command::SetClock => return self.clock_writes.set_clock(cx, ticket),
             Command::AcceptStore => {
                 self.proof.accept_store(cx);
+                self.checkpoints.forget_index();
                 self.host.store_all_anew();
             }
             Command::FinishUpgrade => {

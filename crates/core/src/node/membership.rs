@@ -12,9 +12,9 @@ use crate::cluster::upgrade;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::RestartReason;
-use crate::host::{Host, Queue};
-use crate::ids::{AddressKey, Generation, Index, Range};
-use crate::log::{Chain, Log, Record};
+use crate::host::{Host, Journal, Queue};
+use crate::ids::{AddressKey, Generation, Range};
+use crate::log::{Chain, ChunkNumber, Record};
 use crate::placement::Drain;
 use crate::time::Instant;
 
@@ -32,7 +32,7 @@ pub(crate) enum Membership {
     /// The backup can't be read, for this reason.
     Unrestorable(DataError),
     /// The log must hold the first shard before the directory may say so.
-    Logging(Index, Origin),
+    Logging(ChunkNumber, Origin),
     Founding(Write, Origin),
     Founded,
     Joined,
@@ -69,7 +69,7 @@ impl Origin {
         }
     }
 
-    fn log(self, log: &mut Log) -> Membership {
+    fn log(self, log: &mut Journal) -> Membership {
         let hold = Record::Hold { range: Range::ALL, generation: self.generation };
         Membership::Logging(log.append(&hold), self)
     }
@@ -109,7 +109,7 @@ impl Membership {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        (log, chain): (&mut Log, &Chain),
+        (log, chain): (&mut Journal, &Chain),
         host: &mut Host,
         drain: &mut Drain,
     ) {

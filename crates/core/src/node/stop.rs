@@ -100,13 +100,18 @@ impl Stop {
         };
     }
 
-    /// Takes the other steps.
+    /// Whether the log is to end with a checkpoint now.
+    pub(super) fn wants_a_cut(&self) -> bool {
+        matches!(self.step, Step::Cutting)
+    }
+
+    /// Takes the other steps. `has_cut` says that a checkpoint has just begun.
     pub(super) fn advance(
         &mut self,
         cx: &mut Context,
         membership: &Membership,
         log: &mut Log,
-        host: &mut Host,
+        has_cut: bool,
     ) {
         self.step = match &mut self.step {
             // One whose disk has replicas from an earlier run takes no order to stop before it has joined.
@@ -119,10 +124,7 @@ impl Stop {
             },
             Step::Telling(write) if cx.writes.verdict(*write).is_some() => Step::Told,
             Step::Cutting => {
-                let number = log.next_checkpoint();
-                host.cut_checkpoint(cx, log, Some(log.open_batch()));
-                let last = match log.first_open_record().filter(|_| log.next_checkpoint() > number)
-                {
+                let last = match log.first_open_record().filter(|_| has_cut) {
                     _ if !log.is_open() => LastCheckpoint::default(),
                     Some(Record::Checkpoint { index, holds }) => LastCheckpoint { index, holds },
                     _ => return,

@@ -45,11 +45,11 @@ impl Node {
     fn reroute(&mut self, range: Range, change: Change) {
         self.cx.waits.forget(range);
         self.partitions.reroute(&self.cx, range, change);
-        self.host.reroute(&mut self.cx, &mut self.log, range);
+        self.host.reroute(&mut self.cx, &mut self.journal, range);
     }
 
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
-        let Self { cx, log, host, .. } = self;
+        let Self { cx, log, journal, host, .. } = self;
         cx.meter.mail += u64::from(matches!(traffic, Traffic::ToGateway(_)));
         match traffic {
             Traffic::ToActor(envelope) => {
@@ -62,7 +62,7 @@ impl Node {
                     cx.send(envelope.via, Traffic::Load(LoadMessage::Behind));
                 }
                 let stray =
-                    host.receive(cx, log, envelope).and_then(|it| self.handoffs.receive(it));
+                    host.receive(cx, journal, envelope).and_then(|it| self.handoffs.receive(it));
                 let Some(stray) = stray else { return };
                 cx.redirect(&stray);
                 // Nobody would send this again. Each hop is by a newer route, so it can't go in circles.
@@ -132,6 +132,7 @@ impl Node {
                 self.chain.hear_replica(cx, from);
                 self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
                 log.handle(cx, from, segment, message);
+                self.tell_host_of_log();
             }
             Traffic::Committed(writer, batch) => self.replica.witness(cx, writer, batch),
             Traffic::Renewed(segment, until) => log.take_renewal(segment, Instant(until)),
@@ -148,13 +149,18 @@ impl Node {
             Traffic::Garbage(message) => self.handle_garbage(message),
             Traffic::ToSource(id, message) => {
                 self.recovery.handle_at_source(cx, id, &message);
-                self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
+                self.handoffs.handle_at_source(
+                    &mut Parts { cx, log: journal, host },
+                    from,
+                    id,
+                    &message,
+                );
             }
             Traffic::ToTarget(id, message) => {
                 let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
                 let is_offer = matches!(message, ToTarget::Offer(_));
                 self.handoffs.handle_at_target(
-                    &mut Parts { cx, log, host },
+                    &mut Parts { cx, log: journal, host },
                     ready,
                     from,
                     id,
@@ -202,9 +208,9 @@ impl Node {
             Traffic::Proxy(ProxyMessage::Avoid(nodes)) => self.proxy.avoid(from, nodes),
             Traffic::Proxy(ProxyMessage::Run(id, txn)) => self.proxy.run(cx, from, id, txn),
             Traffic::Proxy(ProxyMessage::IsBack(record)) => Proxy::tell_if_back(cx, from, record),
-            Traffic::Proxy(ProxyMessage::Back { record, is_interrupted }) => {
-                self.handoffs.take_back(&mut Parts { cx, log, host }, record, is_interrupted)
-            }
+            Traffic::Proxy(ProxyMessage::Back { record, is_interrupted }) => self
+                .handoffs
+                .take_back(&mut Parts { cx, log: journal, host }, record, is_interrupted),
             Traffic::Proxy(ProxyMessage::Outcome(id, outcome)) => {
                 self.handle_directory(DirectoryEvent::Outcome(id, outcome));
             }
@@ -212,7 +218,7 @@ impl Node {
     }
 
     fn handle_garbage(&mut self, message: GarbageMessage) {
-        let (me, Self { cx, log, host, collector, .. }) = (self.cx.me.id, self);
+        let (me, Self { cx, collector, .. }) = (self.cx.me.id, &mut *self);
         match message {
             GarbageMessage::Answer { way, member, answer } if way.is_empty() => {
                 collector.handle(member, answer)
@@ -225,8 +231,8 @@ impl Node {
                 if let (GarbageQuestion::Collect(_), Some(first)) = (&question, way.first()) {
                     collector.note_round(cx, *first);
                 }
-                if let Some(answer) = host.answer_collector(cx, log, question) {
-                    delegates::answer(cx, way, me, answer);
+                if let Some(answer) = self.answer_collector(question) {
+                    delegates::answer(&mut self.cx, way, me, answer);
                 }
             }
         }

@@ -18,11 +18,11 @@ use crate::api::tuning::credit::{
     Credit as Tuning, LETTER_BACKLOGS_PER_NODE, LINGERING_BYTES, LINGERING_POOL_BYTES,
     MAIL_PARTS_TO_NARROW,
 };
+use crate::host::Journal;
 
 use crate::context::Context;
 use crate::host::shard::Shards;
 use crate::ids::{ActorId, Range, StreamId};
-use crate::log::Log;
 use crate::mail::{Envelope, Expiry, Mail, Numbered, Origin, Outgoing, SessionMail};
 use crate::pool::Pool;
 
@@ -285,7 +285,7 @@ impl Actors {
     pub(in crate::host) fn renew_credit(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         shards: &Shards,
     ) {
         let mut listed = std::mem::take(&mut self.credit.listed);
@@ -304,7 +304,7 @@ impl Actors {
     pub(in crate::host) fn call_back(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         shards: &Shards,
         id: ActorId,
     ) {
@@ -324,7 +324,8 @@ mod tests {
     use super::*;
     use crate::actor::Actor;
     use crate::api::config::{Config, Identity};
-    use crate::ids::{Generation, Index, Life, NodeId};
+    use crate::ids::{Generation, Life, NodeId};
+    use crate::log::ChunkNumber;
     use crate::mail::{Content, Letter};
     use crate::time::{Instant, Now, WallTime};
 
@@ -337,7 +338,8 @@ mod tests {
         let cx = &Context::new(config, Identity::for_test(NodeId(1)), 0, now);
         let to: Address = "hero/bob".parse().unwrap();
         let (actor, snapshot) = Actor::new(to.clone());
-        let (mut credit, slot) = (Credit::default(), &mut Slot::newborn(actor, snapshot, Index(0)));
+        let (mut credit, slot) =
+            (Credit::default(), &mut Slot::newborn(actor, snapshot, ChunkNumber(0)));
         let mut is_called_after = |seq, is_probe| {
             let message = Message { name: "gift".into(), body: Default::default() };
             let letter = Letter {

@@ -14,7 +14,7 @@ use crate::api::work::JobId;
 use crate::encoding::Rope;
 use crate::host::outflow::Audience;
 use crate::host::shard::Queue;
-use crate::ids::Index;
+use crate::log::ChunkNumber;
 use crate::object_layout::{Image, Snapshot, Wake};
 use crate::time::{Instant, WallTime};
 
@@ -49,9 +49,9 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) is_loaded: bool,
     pub(in crate::host) is_tombstone: bool,
     /// The batch with its last entries, which its outputs wait for.
-    pub(in crate::host) last_batch: Index,
+    pub(in crate::host) last_batch: ChunkNumber,
     /// The batch that even a real-time actor's deliveries wait for, behind outputs that needed it.
-    pub(in crate::host) shown_after: Index,
+    pub(in crate::host) shown_after: ChunkNumber,
     /// A copy of what a real-time actor has yet to save, which outlasts a visit that is given up.
     pub(in crate::host) unsaved: Option<UnsavedTurns>,
     /// Whether a turn of its own has had those taken back.
@@ -118,8 +118,8 @@ impl Slot {
             holds_ended_state: false,
             is_loaded: false,
             is_tombstone: false,
-            last_batch: Index::default(),
-            shown_after: Index::default(),
+            last_batch: ChunkNumber::default(),
+            shown_after: ChunkNumber::default(),
             unsaved: None,
             was_taken_back: false,
             alarm: None,
@@ -135,7 +135,11 @@ impl Slot {
     }
 
     /// The slot of an actor that has had no turn, and whose image is in `last_batch`.
-    pub(in crate::host) fn newborn(actor: Actor, snapshot: Snapshot, last_batch: Index) -> Self {
+    pub(in crate::host) fn newborn(
+        actor: Actor,
+        snapshot: Snapshot,
+        last_batch: ChunkNumber,
+    ) -> Self {
         Self { actor: Some(Box::new(actor)), last_batch, ..Self::new(Image::new(snapshot)) }
     }
 

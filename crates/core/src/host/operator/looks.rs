@@ -19,11 +19,10 @@ use crate::cold_storage::Fetcher;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::Rope;
-use crate::host::Host;
 use crate::host::actors::Need;
+use crate::host::{Host, Journal};
 use crate::ids::{self, ActorId, AddressKey, Range};
 use crate::jobs::{Errand, Fetched, JobResult};
-use crate::log::Log;
 use crate::object_layout::{Extent, Image, Place, Snapshot};
 use crate::time::Instant;
 
@@ -75,7 +74,7 @@ impl Host {
         self.commands.looks.push(Look { ticket, deadline, id, fetcher, step });
     }
 
-    pub(super) fn advance_looks(&mut self, cx: &mut Context, log: &mut Log) {
+    pub(super) fn advance_looks(&mut self, cx: &mut Context, log: &mut Journal) {
         // All parts of a job ask for pages at once. They share the reads that players can spare, the oldest first.
         let mut free_reads = GETS_AHEAD.1;
         self.commands.looks.sort_by_key(|look| look.deadline);

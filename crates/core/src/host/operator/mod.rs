@@ -18,8 +18,9 @@ use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::api::work::Quarantine;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::ids::{ActorId, Index};
-use crate::log::Log;
+use crate::host::Journal;
+use crate::ids::ActorId;
+use crate::log::ChunkNumber;
 use crate::time::Instant;
 
 type Outcome = Result<Reply, Refusal>;
@@ -30,11 +31,11 @@ pub(super) struct Commands {
     looks: Vec<Look>,
     treatments: Vec<Treatment>,
     /// Each with the batch that it waits for, and for how long it does.
-    replies: Vec<(Index, Instant, Ticket, Outcome)>,
+    replies: Vec<(ChunkNumber, Instant, Ticket, Outcome)>,
 }
 
 impl Commands {
-    fn reply(&mut self, cx: &mut Context, log: &mut Log, ticket: Ticket, outcome: Outcome) {
+    fn reply(&mut self, cx: &mut Context, log: &mut Journal, ticket: Ticket, outcome: Outcome) {
         if matches!(outcome, Err(Refusal::NotOwner(_) | Refusal::TimedOut(_))) || !log.is_open() {
             return cx.act(Action::Reply(ticket, outcome));
         }
@@ -43,7 +44,7 @@ impl Commands {
 }
 
 impl Host {
-    pub(super) fn advance_commands(&mut self, cx: &mut Context, log: &mut Log) {
+    pub(super) fn advance_commands(&mut self, cx: &mut Context, log: &mut Journal) {
         self.advance_treatments(cx, log);
         self.advance_looks(cx, log);
         let (committed, now) = (log.committed(), cx.now.instant);

@@ -14,10 +14,9 @@ use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::api::work::Lane;
 use crate::context::Context;
-use crate::host::Host;
+use crate::host::{Host, Journal};
 use crate::ids::ActorId;
 use crate::jobs::JobResult;
-use crate::log::Log;
 use crate::time::Instant;
 
 pub(super) struct Treatment {
@@ -89,7 +88,7 @@ impl Host {
         self.actors.get(id).is_some_and(|slot| slot.remedy.is_some())
     }
 
-    pub(super) fn advance_treatments(&mut self, cx: &mut Context, log: &mut Log) {
+    pub(super) fn advance_treatments(&mut self, cx: &mut Context, log: &mut Journal) {
         let mut all = std::mem::take(&mut self.commands.treatments);
         // Each must see that its remedy has left a slot, before another puts one there.
         all.sort_by_key(|it| !it.is_under_way);
@@ -104,7 +103,7 @@ impl Host {
     fn advance_treatment(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         it: &mut Treatment,
     ) -> Progress {
         let is_late = cx.is_past(it.deadline)
@@ -125,7 +124,7 @@ impl Host {
     fn give_remedy(
         &mut self,
         cx: &Context,
-        log: &mut Log,
+        log: &mut Journal,
         Treatment { actor, address, ordered, .. }: &Treatment,
     ) -> Result<bool, Refusal> {
         let id = *actor;
@@ -157,7 +156,7 @@ impl Host {
     fn follow_remedy(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &mut Journal,
         treatment: &mut Treatment,
         is_late: bool,
     ) -> Progress {

@@ -148,7 +148,7 @@ impl Storage {
     }
 
     /// Slows new work down while players' turns wait for the loop or the log, and speeds it up again step by step.
-    pub(super) fn follow_pressure(&mut self, cx: &Context, actors: &Actors) {
+    pub(in crate::host) fn follow_pressure(&mut self, cx: &Context, actors: &Actors) {
         self.admission.is_half_full = self.used_bytes(actors) > self.budget_bytes(cx) / 2;
         let it = &mut self.admission;
         it.calm_ticks = if cx.pressure.is_high() { 0 } else { it.calm_ticks.wrapping_add(1) };

@@ -19,7 +19,7 @@ pub(super) struct Compaction {
 }
 
 impl Storage {
-    pub(super) fn compact(&mut self, objects: Vec<ObjectId>) {
+    pub(crate) fn compact(&mut self, objects: Vec<ObjectId>) {
         let compaction = &mut self.compaction;
         compaction.objects = objects.into_iter().collect();
         if self.catalog.objects().any(|(object, _)| compaction.objects.contains(&object)) {

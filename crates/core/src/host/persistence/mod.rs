@@ -1,6 +1,6 @@
 //! The owner of sleep and storage: the catalog, and every image on its way to or from the object store.
 //!
-//! `checkpoints` uploads what has changed, and `snapshotting` keeps images short. An idle actor goes
+//! `checkpoints` captures what has changed, and `snapshotting` keeps images short. An idle actor goes
 //! to `sleep`, early if there is `crowding`, and `waking` fetches it again once `admission` has room
 //! for it. `compaction` and `garbage` keep the store small.
 
@@ -20,7 +20,7 @@ use self::crowding::Crowding;
 use super::actors::{Actors, Slot};
 use super::parts::Parts;
 use crate::actor::only_ages;
-use crate::cold_storage::{Catalog, Fetcher, References};
+use crate::cold_storage::{Catalog, Fetcher};
 use crate::context::Budget;
 use crate::ids::{ActorId, Range};
 use crate::jobs::Errand;
@@ -32,7 +32,6 @@ pub(crate) struct Storage {
     /// How many actors have both a slot and a row of the catalog.
     awake_in_catalog: usize,
     checkpoints: Checkpoints,
-    references: References,
     fetcher: Fetcher,
     compaction: Compaction,
     crowding: Crowding,
@@ -45,7 +44,6 @@ impl Storage {
             catalog: Catalog::default(),
             awake_in_catalog: 0,
             checkpoints: Checkpoints::default(),
-            references: References::default(),
             fetcher: Fetcher::new(Errand::Waking),
             compaction: Compaction::default(),
             crowding: Crowding::default(),
@@ -112,7 +110,7 @@ impl Storage {
             cx.clock.witness(sleep.time);
         }
         actors.agenda.note_row(id, place.wake);
-        self.checkpoints.log_change(log, &Record::Stored(id, place.clone()));
+        log.append(&Record::Stored(id, place.clone()));
         self.catalog.insert(id, place);
     }
 
@@ -120,6 +118,6 @@ impl Storage {
     pub(super) fn remove_rows(&mut self, parts: &mut Parts, range: Range, record: &Record) {
         self.catalog.remove(range);
         parts.actors.agenda.forget(range);
-        self.checkpoints.log_change(parts.log, record);
+        parts.log.append(record);
     }
 }

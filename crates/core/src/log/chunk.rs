@@ -1,0 +1,79 @@
+//! What passes between the log and a host, which writes to it through a [journal](crate::host::Journal).
+
+use std::collections::VecDeque;
+
+use super::{Log, Record};
+use crate::encoding::encode_into;
+use crate::ids::{Generation, Index, NodeId, Range};
+use crate::time::Instant;
+
+/// Counts one host's chunks, from 1. A host doesn't know which batch will take a chunk.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ChunkNumber(pub(crate) u64);
+
+/// Records that go into one batch together.
+#[derive(Default)]
+pub(crate) struct Chunk {
+    pub(crate) records: Vec<u8>,
+    /// A copy of the records that change the catalog, for the next checkpoint's index.
+    pub(crate) changes: Vec<u8>,
+    /// The ranges that the records hold, each with its generation, or clear.
+    pub(super) holds: Vec<(Range, Option<Generation>)>,
+    /// Whether its batch must not wait for the commit interval.
+    pub(crate) is_urgent: bool,
+}
+
+impl Chunk {
+    pub(crate) fn append(&mut self, record: &Record) {
+        match *record {
+            Record::Hold { range, generation } => self.holds.push((range, Some(generation))),
+            Record::Clear(range) => self.holds.push((range, None)),
+            _ => {}
+        }
+        if matches!(record, Record::Stored(..) | Record::Gone(_) | Record::Clear(_)) {
+            encode_into(&mut self.changes, record);
+        }
+        encode_into(&mut self.records, record);
+    }
+}
+
+/// The log, as it was once it had taken a host's last chunk.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LogStatus {
+    pub(crate) is_open: bool,
+    pub(crate) lease_until: Instant,
+    /// When the oldest batch will have waited for too long.
+    pub(crate) stuck_at: Option<Instant>,
+    pub(crate) open_bytes: usize,
+    pub(crate) uncommitted_bytes: usize,
+    /// Whether it has reached `log_limit_bytes`.
+    pub(crate) is_too_long: bool,
+    /// While a replica's disk is short of room, how much more it may take. That can be negative.
+    pub(crate) disk_room: Option<i64>,
+    pub(crate) has_exhausted_a_disk: bool,
+}
+
+/// The log has committed a host's chunks up to this one.
+pub(crate) struct Commit {
+    pub(crate) chunk: ChunkNumber,
+    pub(crate) batch: Index,
+    /// The nodes that have that batch.
+    pub(crate) replicas: Vec<NodeId>,
+}
+
+/// One host's chunks that the log has taken, and has yet to commit.
+#[derive(Default)]
+pub(crate) struct Uncommitted(VecDeque<(Index, ChunkNumber)>);
+
+impl Uncommitted {
+    /// Moves a chunk's records to the log's next batch.
+    pub(crate) fn add(&mut self, log: &mut Log, number: ChunkNumber, chunk: &mut Chunk) {
+        self.0.push_back((log.join(chunk), number));
+    }
+
+    pub(crate) fn poll_commit(&mut self, log: &Log) -> Option<Commit> {
+        let count = self.0.partition_point(|(batch, _)| *batch <= log.committed());
+        let (batch, chunk) = self.0.drain(..count).next_back()?;
+        Some(Commit { chunk, batch, replicas: log.replicas().to_vec() })
+    }
+}
