@@ -8,7 +8,7 @@
 use std::{
     io,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -24,16 +24,18 @@ use crate::{
     allocator,
     event_loop::{Ending, EventLoop},
     inbox::Input,
+    sleeper::Countdown,
     stalls::Stopwatch,
     workers::Runner,
 };
 
 type Outcome = io::Result<(Ending, Box<EventLoop>)>;
 
-#[derive(Default)]
 struct Takeover {
     state: Mutex<State>,
-    changed: Condvar,
+    /// It runs only while the loop's thread runs jobs, so the sentinel sleeps unless those take long.
+    countdown: Countdown,
+    gap: Duration,
 }
 
 #[derive(Default)]
@@ -42,7 +44,8 @@ struct State {
     put_down: Option<(Box<EventLoop>, JobId)>,
     /// Counts those jobs.
     jobs: u64,
-    sentinel_sleeps: bool,
+    /// That count when the countdown began, and when that was.
+    watched: Option<(u64, Instant)>,
     /// A thread that waits for the loop.
     spare: Option<mpsc::Sender<Box<EventLoop>>>,
     outcome: Option<Outcome>,
@@ -50,35 +53,48 @@ struct State {
 
 /// Runs the loop until it ends. The calling thread is the sentinel.
 pub(crate) fn run(event_loop: EventLoop, commit_interval: Duration) -> Outcome {
-    let (takeover, gap) = (Arc::new(Takeover::default()), commit_interval.max(SHORTEST_GAP));
+    let (countdown, gap) = (Countdown::new()?, commit_interval.max(SHORTEST_GAP));
+    let takeover = Arc::new(Takeover { state: Mutex::default(), countdown, gap });
     takeover.spawn(Box::new(event_loop))?;
-    let mut state = takeover.lock();
     loop {
+        takeover.countdown.wait()?;
+        let mut state = takeover.lock();
         if let Some(outcome) = state.outcome.take() {
             state.spare = None;
             return outcome;
         }
-        let jobs_before = state.jobs;
-        state = takeover.changed.wait_timeout(state, gap).unwrap_or_else(PoisonError::into_inner).0;
-        if state.jobs != jobs_before {
+        let Some((jobs_before, _)) = state.watched.take_if(|(_, since)| since.elapsed() >= gap)
+        else {
             continue;
-        }
-        if let Some((mut event_loop, job)) = state.put_down.take() {
-            event_loop.leave_behind(job);
-            match state.spare.take() {
-                Some(spare) => spare.send(event_loop).expect("the spare waits until it is taken"),
-                None => takeover.spawn(event_loop)?,
-            }
-        } else {
-            state.sentinel_sleeps = true;
-            let asleep = |state: &mut State| state.sentinel_sleeps && state.outcome.is_none();
-            state =
-                takeover.changed.wait_while(state, asleep).unwrap_or_else(PoisonError::into_inner);
+        };
+        let is_same_job = state.jobs == jobs_before;
+        let Some((mut event_loop, job)) = state.put_down.take_if(|_| is_same_job) else {
+            takeover.watch(&mut state);
+            continue;
+        };
+        event_loop.leave_behind(job);
+        match state.spare.take() {
+            Some(spare) => spare.send(event_loop).expect("the spare waits until it is taken"),
+            None => takeover.spawn(event_loop)?,
         }
     }
 }
 
 impl Takeover {
+    /// Has the sentinel look after one gap.
+    fn watch(&self, state: &mut State) {
+        state.watched = Some((state.jobs, Instant::now()));
+        self.countdown.set(Some(self.gap));
+    }
+
+    /// The loop's thread has run the last job of its pass.
+    fn end_watch(&self) {
+        let mut state = self.lock();
+        if state.watched.take().is_some() && state.outcome.is_none() {
+            self.countdown.set(None);
+        }
+    }
+
     fn spawn(self: &Arc<Self>, event_loop: Box<EventLoop>) -> io::Result<()> {
         let takeover = self.clone();
         let run = move || {
@@ -86,7 +102,7 @@ impl Takeover {
             let carried = catch_unwind(AssertUnwindSafe(|| takeover.carry(event_loop)));
             if let Some(outcome) = carried.unwrap_or_else(panicked).transpose() {
                 takeover.lock().outcome = Some(outcome);
-                takeover.changed.notify_one();
+                takeover.countdown.set(Some(Duration::ZERO));
             }
         };
         thread::Builder::new().name("loop".into()).stack_size(STACK_BYTES).spawn(run).map(drop)
@@ -109,6 +125,7 @@ impl Takeover {
                 };
                 event_loop = picked_up;
             }
+            self.end_watch();
             runner.count_round();
             match event_loop.end_pass(&mut stopwatch)? {
                 Some(ending) => return Ok(Some((ending, event_loop))),
@@ -127,11 +144,11 @@ impl Takeover {
     ) -> Option<Box<EventLoop>> {
         let mut state = self.lock();
         (state.put_down, state.jobs) = (Some((event_loop, job.id)), state.jobs + 1);
-        let (number, wakes) = (state.jobs, std::mem::take(&mut state.sentinel_sleeps));
-        drop(state);
-        if wakes {
-            self.changed.notify_one();
+        let number = state.jobs;
+        if state.watched.is_none() {
+            self.watch(&mut state);
         }
+        drop(state);
         let done = runner.run(job);
         let mut state = self.lock();
         let is_mine = state.jobs == number;

@@ -344,8 +344,8 @@ pub(crate) mod event_loop {
     pub(crate) const OWN_SYNC_WAIT_PARTS: u32 = 2;
     /// How many ready sockets it takes from the kernel at once.
     pub(crate) const EVENTS_PER_LOOK: usize = 1024;
-    /// The sentinel looks once in a commit interval, but not more often than this. A job holds the
-    /// loop up for two looks at most.
+    /// While the loop runs jobs, the sentinel looks once in a commit interval, but not more often than this.
+    /// A job holds the loop up for two looks at most.
     pub(crate) const SHORTEST_GAP: Duration = ms(2);
 }
 

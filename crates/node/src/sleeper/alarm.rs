@@ -23,7 +23,7 @@ pub(super) struct Alarm {
 
 impl Alarm {
     pub(super) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let timer = new_timer()?;
         // Every expiry is an edge, so the timer is never read.
         registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self { timer, set_for: None })
@@ -36,14 +36,24 @@ impl Alarm {
         if self.set_for.is_some_and(will_do) {
             return Ok(());
         }
-        // Zero would switch the timer off.
-        let span = (deadline - now).max(Duration::from_nanos(1));
-        let once = Itimerspec {
-            it_interval: Timespec::default(),
-            it_value: span.try_into().map_err(io::Error::other)?,
-        };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+        set_timer(&self.timer, Some(deadline - now))?;
         self.set_for = Some(deadline);
         Ok(())
     }
+}
+
+pub(super) fn new_timer() -> io::Result<OwnedFd> {
+    Ok(timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?)
+}
+
+/// Has the timer expire once after `span`, or switches it off.
+pub(super) fn set_timer(timer: &OwnedFd, span: Option<Duration>) -> io::Result<()> {
+    // Zero switches it off.
+    let span = span.map_or(Duration::ZERO, |span| span.max(Duration::from_nanos(1)));
+    let once = Itimerspec {
+        it_interval: Timespec::default(),
+        it_value: span.try_into().map_err(io::Error::other)?,
+    };
+    timerfd_settime(timer, TimerfdTimerFlags::empty(), &once)?;
+    Ok(())
 }

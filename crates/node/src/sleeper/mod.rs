@@ -2,6 +2,7 @@
 
 #[cfg(linux)]
 mod alarm;
+mod countdown;
 
 use std::{
     io::{self, ErrorKind},
@@ -10,6 +11,7 @@ use std::{
 
 use mio::{Events, Poll, Registry, Token, event::Event};
 
+pub(crate) use self::countdown::Countdown;
 use crate::inbox::Queue;
 use crate::tuning::event_loop::EVENTS_PER_LOOK;
 
