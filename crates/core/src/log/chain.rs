@@ -14,6 +14,7 @@ use super::backfill::Backfill;
 use super::choice::{self, Score};
 use super::laggards::{Laggards, Mark, time_to_answer};
 use super::replication::Leader;
+use super::seating::FullNodes;
 use super::{Log, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
@@ -37,6 +38,7 @@ pub(crate) struct Chain {
     /// When the round began in which the replicas are now timed.
     mark: Mark,
     laggards: Laggards,
+    full: FullNodes,
     /// The nodes that a link was made to, and that have answered whenever they were asked. Only these
     /// are chosen as replicas.
     linked: BTreeSet<NodeId>,
@@ -71,6 +73,7 @@ impl Chain {
             pending: None,
             mark: (cx.now.instant, Index(0)),
             laggards: Laggards::default(),
+            full: FullNodes::default(),
             linked: BTreeSet::new(),
             leaves_a_working_replica: false,
             searching: TrueSince::default(),
@@ -458,7 +461,8 @@ impl Chain {
                 .filter(|it| self.replica_nodes().any(|kept| kept.id == *it))
                 .collect();
         }
-        let best = choice::best(cx, &cx.me, |_| true);
+        self.full.update(&cx.view, cx.me.id, cx.config.replicas);
+        let best = choice::best(cx, (&cx.me, &self.full.nodes), |_| true);
         let others = best.replicas[1..].iter().map(|it| it.id);
         let is_linked = |it: &NodeId| self.linked.contains(it) && self.reaches(cx, *it);
         let unlinked = Vec::from_iter(others.filter(|it| !is_linked(it)));
@@ -469,7 +473,8 @@ impl Chain {
         unlinked.into_iter().for_each(|node| cx.send(node, LivenessMessage::ping(cx)));
         let waits = self.urgency != Urgency::Repair
             && !self.linking.has_lasted(cx.config.tuning.log.wait_for_links, cx.now.instant);
-        (!waits).then(|| choice::best(cx, &cx.me, |it| self.reaches(cx, it.id())))
+        (!waits)
+            .then(|| choice::best(cx, (&cx.me, &self.full.nodes), |it| self.reaches(cx, it.id())))
     }
 
     /// The replicas of the newest segment.
@@ -553,7 +558,7 @@ impl Chain {
     }
 
     fn score(&self, cx: &Context, replicas: &[ReplicaRecord]) -> Score {
-        let mut score = choice::score(cx, replicas);
+        let mut score = choice::score(cx, &self.full.nodes, replicas);
         // A detour works, so it isn't worth a third segment.
         if self.record.segments.len() > 1 {
             score.direct = 0;

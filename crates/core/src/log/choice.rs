@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use super::seating;
 use crate::api::config::Identity;
 use crate::api::operator::{Health, Standing};
 use crate::cluster::records::{self, ReplicaRecord};
@@ -27,31 +26,40 @@ pub(super) struct Score {
 }
 
 /// The writer and those after it on the ring that `fit`, so that each node keeps about as many
-/// replicas.
-pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bool) -> Choice {
+/// replicas. The `full` nodes are those of [`seating`](super::seating).
+pub(super) fn best(
+    cx: &Context,
+    (writer, full): (&Identity, &[NodeId]),
+    fits: impl Fn(&Member) -> bool,
+) -> Choice {
     // A node that has saved its actors stays only for those that stop with it.
     let stops = StopRecord::of(&cx.view, writer.id).is_some();
-    let usable = |it: &&Member| {
+    let is_usable = |it: &Member| {
         matches!(it.standing, Standing::Active | Standing::Draining)
             && fits(it)
             && (stops || !StopRecord::is_saved(&cx.view, it.id()))
     };
-    let full = seating::full_nodes(&cx.view, writer.id, cx.config.replicas);
     let mut chosen = vec![writer];
+    let mut zones = Vec::from_iter(cx.view.member(writer.id).map(|it| it.zone));
     while chosen.len() < cx.config.replicas {
         let is_new = |it: &&Member| chosen.iter().all(|other| other.id != it.id());
-        let candidates = || cx.view.ring_after(writer.id).filter(usable).filter(is_new);
-        let drawbacks = |member: &&Member| {
-            let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
+        let mut best = None;
+        for member in cx.view.ring_after(writer.id).filter(is_new) {
+            let same_zone = zones.contains(&member.zone);
             let is_draining = member.standing != Standing::Active;
             let (is_slow, is_full) = (was_slow(cx, member.id()), full.contains(&member.id()));
             let is_far = cx.paths.has_detour(member.id(), cx.now.instant) && writer.id == cx.me.id;
-            (is_slow, !stays(member), is_draining, is_far, !member.is_well(), is_full, same_zone)
-        };
-        // One without drawbacks is seldom far, so a large cluster needn't be searched.
-        let flawless = candidates().find(|it| drawbacks(it) == Default::default());
-        let Some(best) = flawless.or_else(|| candidates().min_by_key(drawbacks)) else { break };
+            let is_sick = !member.is_well();
+            let drawbacks =
+                [is_slow, !stays(member), is_draining, is_far, is_sick, is_full, same_zone];
+            // All of the above is in the member's row, and so is cheap even in a large cluster.
+            if best.is_none_or(|(least, _)| drawbacks < least) && is_usable(member) {
+                best = Some((drawbacks, member));
+            }
+        }
+        let Some((_, best)) = best else { break };
         chosen.push(best.identity());
+        zones.push(best.zone);
     }
     let as_seen = |it: &&Identity| [records::live(&it.name, it.id), cx.view.standing_entry(it.id)];
     let record = |it: &&Identity| ReplicaRecord { id: it.id, name: it.name.clone(), disk: it.disk };
@@ -61,10 +69,9 @@ pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bo
     }
 }
 
-pub(super) fn score(cx: &Context, replicas: &[ReplicaRecord]) -> Score {
+pub(super) fn score(cx: &Context, full: &[NodeId], replicas: &[ReplicaRecord]) -> Score {
     let members = replicas.iter().filter_map(|replica| cx.view.member(replica.id));
     let alive: Vec<_> = members.filter(|member| member.standing != Standing::Dead).collect();
-    let full = seating::full_nodes(&cx.view, cx.me.id, cx.config.replicas);
     Score {
         alive: alive.len(),
         prompt: alive.iter().filter(|it| !was_slow(cx, it.id())).count(),

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::choice::{self};
+use super::{choice, seating};
 use crate::api::directory::{Outcome, SHARD, Txn, TxnId};
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::view::Member;
@@ -44,7 +44,8 @@ impl Proxy {
                 (choice::stays(it) || is_kept_by(writer, it))
                     && !self.avoided.contains(&(writer.id(), it.id()))
             };
-            let choice = choice::best(cx, writer.identity(), fits);
+            let full = seating::full_nodes(&cx.view, writer.id(), cx.config.replicas);
+            let choice = choice::best(cx, (writer.identity(), &full), fits);
             // A drain must not end beside a log that has too few.
             let replicas = cx.config.replicas;
             let least = if holds_up_a_drain(cx, writer) { replicas } else { replicas / 2 + 1 };

@@ -5,8 +5,24 @@
 
 use crate::api::operator::Standing;
 use crate::api::tuning::log::LOGS_PER_NODE;
-use crate::cluster::view::View;
+use crate::cluster::view::{Member, View};
 use crate::ids::NodeId;
+
+/// The [`full_nodes`] for one writer. They change only with the set of active nodes.
+#[derive(Default)]
+pub(super) struct FullNodes {
+    active: Vec<NodeId>,
+    pub(super) nodes: Vec<NodeId>,
+}
+
+impl FullNodes {
+    pub(super) fn update(&mut self, view: &View, writer: NodeId, replicas: usize) {
+        let active = || view.members().filter(|it| it.standing == Standing::Active).map(Member::id);
+        if !active().eq(self.active.iter().copied()) {
+            *self = Self { active: active().collect(), nodes: full_nodes(view, writer, replicas) };
+        }
+    }
+}
 
 /// The nodes that have no room left for this writer's log.
 pub(super) fn full_nodes(view: &View, writer: NodeId, replicas: usize) -> Vec<NodeId> {
