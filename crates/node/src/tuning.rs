@@ -123,6 +123,8 @@ pub(crate) mod credentials {
     pub(crate) const NOTICE: Duration = secs(30 * 24 * 3600);
     /// How often the files are read again. Two looks must agree, and a revocation may take 2 s.
     pub(crate) const INTERVAL: Duration = ms(500);
+    /// A file's dates may be too coarse to tell two changes apart that are closer than this.
+    pub(crate) const SETTLED_AFTER: Duration = secs(3);
     /// A key that is no longer among the revoked ones stays revoked until the file has been the
     /// same for this long, since it may only be half written.
     pub(crate) const TRUSTED_AGAIN_AFTER: Duration = secs(60);

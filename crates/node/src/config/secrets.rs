@@ -1,6 +1,6 @@
 //! The `[credentials]` table, and what its files hold. Nothing that holds a secret has `Debug`.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use decant_admin::{AdminToken, Scope};
 use decant_core::api::trust::{KeyName, PassKey, Trust};
@@ -237,6 +237,26 @@ impl Files {
         let issuers = Vec::from_iter(config.oidc.iter().map(|provider| provider.issuer.as_str()));
         let Revoked { keys, bad_line } = Revoked::parse(&text, &issuers);
         Ok(Part::RevokedKeys(keys.into_iter().map(KeyName).collect(), bad_line))
+    }
+
+    /// All files that the parts may be read from, and their folder.
+    pub(crate) fn all_paths(&self) -> Vec<PathBuf> {
+        let own = [
+            (&self.ca, file::CA),
+            (&self.peer_certificate, file::PEER_CERTIFICATE),
+            (&self.peer_key, file::PEER_KEY),
+            (&self.door_certificate, file::DOOR_CERTIFICATE),
+            (&self.door_key, file::DOOR_KEY),
+            (&self.token_key, file::TOKEN_KEY),
+            (&self.revoked_keys, file::REVOKED_KEYS),
+            (&self.admin_token, file::ADMIN_TOKEN),
+            (&self.read_token, file::READ_TOKEN),
+        ];
+        let in_dir = |name| self.dir.as_ref().map(|dir| dir.join(name));
+        let own = own.into_iter().filter_map(|(path, name)| path.clone().or_else(|| in_dir(name)));
+        let listed = self.dir.iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+        let named = listed.filter(|path| path.extension().is_some_and(|it| it == "token"));
+        Vec::from_iter(BTreeSet::from_iter(own.chain(named).chain(self.dir.clone())))
     }
 
     pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 10] {

@@ -1,7 +1,8 @@
 //! Reloading the files of `[credentials]`.
 //!
 //! The files are read at intervals, and compared with those in use. That also works where a file is
-//! swapped through a link, as Kubernetes does it, and it needs no signal.
+//! swapped through a link, as Kubernetes does it, and it needs no signal. While the node uses just what the
+//! files have long said, only their stamps are compared.
 
 use std::time::Instant;
 
@@ -11,8 +12,8 @@ use decant_credentials::read_file;
 use decant_edge::Certificate;
 use tokio::sync::watch;
 
-use super::expiry::Expiry;
-use crate::tuning::credentials::{INTERVAL, TRUSTED_AGAIN_AFTER};
+use super::{expiry::Expiry, stamps::Stamps};
+use crate::tuning::credentials::{INTERVAL, SETTLED_AFTER, TRUSTED_AGAIN_AFTER};
 use crate::{
     clients::{Commands, EdgeCommand},
     config::{Config, ConfigError, Part, Secrets},
@@ -37,23 +38,39 @@ type Sighting = (Part, Instant);
 impl Reload {
     pub(super) async fn run(mut self) {
         let (mut last_look, mut expiry) = (Vec::new(), Expiry::default());
+        let (mut stamps, mut stamped_at) = (Stamps::of(Vec::new()), Instant::now());
+        let mut is_settled = false;
         loop {
             self.look_at_dates(&mut expiry);
             tokio::time::sleep(INTERVAL).await;
-            last_look = self.look(&last_look);
+            let is_unchanged = stamps.still_hold();
+            if is_unchanged && is_settled {
+                continue;
+            } else if !is_unchanged {
+                stamped_at = Instant::now();
+            }
+            stamps = Stamps::of(self.config.credentials.all_paths());
+            let is_in_use;
+            (last_look, is_in_use) = self.look(&last_look);
+            is_settled = is_in_use && stamped_at.elapsed() >= SETTLED_AFTER;
         }
     }
 
     /// Takes each part that the last look has found too. One that differs may still be being written.
-    fn look(&mut self, last_look: &[Sighting]) -> Vec<Sighting> {
+    /// Also returns whether all parts were in use already.
+    fn look(&mut self, last_look: &[Sighting]) -> (Vec<Sighting>, bool) {
+        let mut is_in_use = true;
         let (before, mut sightings) = (self.secrets.borrow().clone(), Vec::new());
         for (index, part) in Part::read_all(&self.config).into_iter().enumerate() {
+            let with_it = part.as_ref().map(|it| before.clone().with(it.clone(), &self.config));
+            is_in_use &= matches!(with_it, Ok(Ok(secrets)) if secrets == before);
             let outcome = part.and_then(|part| {
                 let since = last_look.iter().find(|it| it.0 == part).map(|it| it.1);
                 sightings.push((part.clone(), since.unwrap_or_else(Instant::now)));
                 let Some(since) = since else { return Ok(()) };
                 self.take(part.clone(), since).and(part.check_lines())
             });
+            is_in_use &= outcome.is_ok();
             let warning =
                 |why| format!("it keeps its old credentials, and may fail to restart: {why}");
             self.findings
@@ -62,7 +79,7 @@ impl Reload {
         if before != *self.secrets.borrow() {
             tracing::info!("reloaded the credentials");
         }
-        sightings
+        (sightings, is_in_use)
     }
 
     fn take(&mut self, mut part: Part, since: Instant) -> Result<(), ConfigError> {

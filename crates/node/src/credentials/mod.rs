@@ -7,6 +7,7 @@ mod expiry;
 mod files;
 mod providers;
 mod revocations;
+mod stamps;
 
 use std::sync::Arc;
 
