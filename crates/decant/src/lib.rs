@@ -44,6 +44,8 @@ mod builtin;
 mod context;
 mod effect;
 mod exposed;
+#[cfg(test)]
+mod formats;
 mod game;
 mod inbox;
 mod instance;

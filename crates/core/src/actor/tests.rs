@@ -198,6 +198,7 @@ impl Node {
             address,
             time: WallTime(0),
             steady_time: WallTime(0),
+            version: crate::version::Version::NEWEST,
             node: "n1",
             generation: Generation(1),
             backlogged: &[],
@@ -475,6 +476,7 @@ fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
         report: None,
         terms: super::Terms {
             steady_time: WallTime(0),
+            version: crate::version::Version::NEWEST,
             room_in_the_log: usize::MAX,
             is_log_behind: false,
             was_taken_back: false,

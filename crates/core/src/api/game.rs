@@ -15,6 +15,7 @@ use crate::api::views::{View, ViewKind};
 use crate::api::work::Caller;
 use crate::ids::{AskId, EffectId, Generation, SessionId, TimerId};
 use crate::time::WallTime;
+use crate::version::Version;
 
 /// Makes and loads the game's actors.
 ///
@@ -290,6 +291,8 @@ pub struct Turn<'a> {
     pub time: WallTime,
     /// The cluster's time without the steps that operators have ordered.
     pub steady_time: WallTime,
+    /// The cluster's version, which says what the turn and its patch may write.
+    pub version: Version,
     /// The name of the node that runs the turn.
     pub node: &'a str,
     /// The generation at which it runs.

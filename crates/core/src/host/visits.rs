@@ -112,6 +112,7 @@ impl Host {
             mail: Vec::new(),
             terms: Terms {
                 steady_time: cx.clock.steady_time(),
+                version: cx.view.version(),
                 was_taken_back: slot.was_taken_back,
                 room_for_letters,
                 room_to_linger,

@@ -180,6 +180,7 @@ pub(in crate::actor) fn admit_before_the_end(
             address,
             time: run.time,
             steady_time: run.terms.steady_time,
+            version: run.terms.version,
             node,
             generation: run.generation,
             backlogged: &[],

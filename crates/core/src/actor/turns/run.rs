@@ -226,6 +226,7 @@ impl Actor {
             address,
             time,
             steady_time: run.terms.steady_time,
+            version: run.terms.version,
             node: &setup.node,
             generation: run.generation,
             backlogged: &backlogged,

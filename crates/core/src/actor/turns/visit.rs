@@ -26,6 +26,7 @@ use crate::ids::Generation;
 use crate::mail::{Envelope, Mail, News, Outgoing};
 use crate::object_layout::Snapshot;
 use crate::time::{Instant, Now, WallTime};
+use crate::version::Version;
 
 pub(crate) struct Visit {
     /// Present until it runs.
@@ -71,6 +72,8 @@ pub(crate) struct Visit {
 pub(crate) struct Terms {
     /// See [`Turn::steady_time`](crate::api::game::Turn::steady_time).
     pub(crate) steady_time: WallTime,
+    /// What the visit may write. The cluster may be further.
+    pub(crate) version: Version,
     /// Whether a turn of its own has rewound it since it came to this node.
     pub(crate) was_taken_back: bool,
     pub(crate) room_for_letters: LetterRoom,
