@@ -15,7 +15,10 @@ A node that empties itself because it is sick doesn't do that, since nobody has 
 
 **The second funnel.** Waiting actors used to go back together with all actors between them. That is right after a death, and wrong in a rollback, where every
 shard has one. They now go together only until the target has twice its share, and singly after that. With 120 actors that bound changes nothing. With 600, the last of five nodes ends with 50 to 52% of all ids, and with 74 to 80% without the bound (nine seeds).
-A release that adds a kind and keeps the game's version still ends with 99% on its last node, since nothing tells that from a dropped kind.
+
+**The third funnel.** A release that added a kind and kept the game's version still ended with 99% on its last node. Its targets refused every shard with an actor of that kind, so that a
+drain would not stop those by mistake. Dropping that guard was the shortest mend, and would have stopped actors that used to go on. Now a target refuses only if no active node has the kind,
+and `allow_rollback` lifts that too.
 
 **What it costs.** A rolled-back node stays empty until the next drain. Each awake actor of the new kind waits for one more move, and with thousands of them each may need a shard of its own.
 

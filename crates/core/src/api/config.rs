@@ -225,6 +225,8 @@ pub struct Config {
     pub log_trim_bytes: u64,
     /// Whether nodes even out their shares, and move heavy actors, by themselves.
     pub rebalance: bool,
+    /// Whether it takes a drain's actors of a kind that no node is left to run, though the game's version is the same.
+    pub allow_rollback: bool,
     /// Whether a node that stays sick gives away all that it has.
     pub self_emptying: bool,
     /// Whether tests may park moves with [`Command::Park`](super::operator::Command::Park).
@@ -368,6 +370,7 @@ impl Default for Config {
             bulk_bytes_per_second: 96 << 20,
             log_trim_bytes: 32 << 20,
             rebalance: true,
+            allow_rollback: false,
             self_emptying: true,
             hold_points: false,
             follows_clock_jumps: false,

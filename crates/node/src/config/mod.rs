@@ -269,6 +269,7 @@ impl Config {
             memory_bytes,
             budget_bytes: max_state_bytes.max(usual_budget),
             max_state_bytes,
+            allow_rollback: self.allow_rollback,
             access: self.limits.access(),
             balancer: self
                 .balancer

@@ -6,7 +6,7 @@ use decant_core::{api::operator::Command, ids::Range};
 use decant_wire::Code;
 
 use super::releases::{expect_waiting, upgrade};
-use super::stage::{tell_balanced, tell_with};
+use super::stage::{Seat, tell_balanced, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
@@ -154,36 +154,61 @@ fn share_of_an_old_newcomer(world: &mut World, outgrown: u32) -> Result<f64, Vio
     upgrade(world, old).map(|()| share)
 }
 
-/// Rooms are everywhere, so no shard is without one.
+/// Rooms are everywhere, so no shard is without one. Leaves the release on the last node alone.
+fn roll_back_rooms(world: &mut World) -> Result<Vec<Seat>, Violation> {
+    world.running().into_iter().try_for_each(|host| upgrade(world, host))?;
+    let seats = (0..120).map(|actor| world.sit(actor)).collect::<Result<Vec<_>, _>>()?;
+    world.operator.upgraded = false;
+    for host in 0..4 {
+        world.restart_by_a_drain(host)?;
+    }
+    seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
+    let percent = (share_of(world, 4)? * 100.0) as u32;
+    ensure!(percent <= 45, Progress, "the last node of the release has {percent}%");
+    Ok(seats)
+}
+
+fn plan_added_rooms(it: &mut Plan, keeps_version: bool) {
+    (it.keeps_version, it.adds_rooms, it.actors) = (keeps_version, true, 120);
+    it.config.sleep_after = Duration::from_secs(600);
+}
+
 #[test]
 fn a_release_that_added_a_kind_rolls_back_by_drains_and_piles_nothing_on_its_last_node() {
-    let adjust = |it: &mut Plan| {
-        (it.keeps_version, it.adds_rooms, it.actors) = (false, true, 120);
-        it.config.sleep_after = Duration::from_secs(600);
-    };
-    tell_balanced(adjust, |world| {
-        world.running().into_iter().try_for_each(|host| upgrade(world, host))?;
-        let seats = (0..120).map(|actor| world.sit(actor)).collect::<Result<Vec<_>, _>>()?;
-        world.operator.upgraded = false;
-        for host in 0..4 {
-            world.restart_by_a_drain(host)?;
-        }
-        seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
-        let percent = (share_of(world, 4)? * 100.0) as u32;
-        ensure!(percent <= 45, Progress, "the last node of the release has {percent}%");
+    for keeps_version in [false, true] {
+        let adjust = |it: &mut Plan| {
+            plan_added_rooms(it, keeps_version);
+            it.config.allow_rollback = keeps_version;
+        };
+        tell_balanced(adjust, |world| {
+            let seats = roll_back_rooms(world)?;
+            world.restart_by_a_drain(4)?;
+            let is_room = |actor: u32| address(actor).kind() == CHANGED_KIND;
+            let mut others = (0..).zip(&seats).filter(|(actor, _)| !is_room(*actor));
+            others.try_for_each(|(_, seat)| world.ask(*seat, Deed::Nothing))?;
+            world.ask_for_statuses()?;
+            let mut problems = world.operator.statuses.values().flat_map(|it| &it.problems);
+            ensure!(problems.any(|it| names_a_wait(it)), Contained, "no room is said to wait");
 
-        world.restart_by_a_drain(4)?;
-        let is_room = |actor: u32| address(actor).kind() == CHANGED_KIND;
-        let mut others = (0..).zip(&seats).filter(|(actor, _)| !is_room(*actor));
-        others.try_for_each(|(_, seat)| world.ask(*seat, Deed::Nothing))?;
-        world.ask_for_statuses()?;
-        let mut problems = world.operator.statuses.values().flat_map(|it| &it.problems);
-        ensure!(problems.any(|it| names_a_wait(it)), Contained, "no room is said to wait");
+            upgrade(world, 4)?;
+            world.run_for(20 * SECOND)?;
+            seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))
+        });
+    }
+}
 
-        upgrade(world, 4)?;
-        world.run_for(20 * SECOND)?;
-        seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))
-    });
+#[test]
+fn a_kind_that_was_added_under_the_same_version_piles_nothing_and_is_not_stopped_unasked() {
+    tell_balanced(
+        |it| plan_added_rooms(it, true),
+        |world| {
+            let seats = roll_back_rooms(world)?;
+            world.drain(4);
+            world.run_for(20 * SECOND)?;
+            seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
+            (0..4).try_for_each(|host| upgrade(world, host))
+        },
+    );
 }
 
 /// So many rooms wait side by side that they would take nearly all of the other actors along.
