@@ -25,6 +25,8 @@ use crate::backups::url;
 use crate::command::{Exits, decant, decant_of, has};
 use crate::recovery::{recover, start_an_empty_etcd};
 
+const GAME: &str = "ledger";
+
 /// The programs of one release.
 struct Release {
     node: PathBuf,
@@ -43,7 +45,8 @@ impl Release {
         let built =
             Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-previous"))
                 .output()?;
-        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+        eprint!("{}", String::from_utf8_lossy(&built.stderr));
+        ensure!(built.status.success(), "the release before can't be built");
         let folder = PathBuf::from(String::from_utf8(built.stdout)?.trim());
         if folder.as_os_str().is_empty() {
             return Ok(Self { setting: "hold_version=true", ..Self::newest() });
@@ -54,7 +57,7 @@ impl Release {
 
     fn start_node(&self, cluster: &Cluster, node: &str) -> Result<()> {
         cluster.set_own_settings(node, &[self.setting])?;
-        cluster.restart_with(node, &self.node, &[])
+        cluster.restart_with(node, &self.node, &[GAME])
     }
 
     /// The plan's program for forwarders is a link.
@@ -127,6 +130,7 @@ fn decant_rolls_forward_back_and_forward_with_a_kill_and_finishes() -> Result<()
     let (network, link) = (NetworkKind::Front, Some(folder.path().join("decant")));
     let plan =
         Plan { network, decant: link, forwarders: 0, keeps_cordons: true, ..Plan::new(&old.node) };
+    let plan = Plan { arguments: vec![GAME.into()], ..plan };
     let cluster = &Cluster::launch(plan.with(&[old.setting]))?;
     if cluster.skips_without_root() {
         return Ok(());
