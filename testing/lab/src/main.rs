@@ -167,6 +167,9 @@ struct Local {
     /// share.
     #[arg(long, value_name = "CORES", value_delimiter = ',')]
     quota: Vec<f64>,
+    /// Starts the nodes as this `decant-lab` of the release before. An `upgrade` replaces it by this one.
+    #[arg(long, value_name = "PROGRAM")]
+    previous: Option<PathBuf>,
     /// Which directory they use.
     #[arg(long, value_enum, default_value = "etcd")]
     directory: DirectoryKind,
@@ -275,10 +278,11 @@ impl Common {
 
 impl Local {
     fn apply(&self, options: Options) -> Options {
-        let &Self { pin, apart, network, ref quota, directory, snapshots: store } = self;
+        let &Self { pin, apart, network, ref quota, ref previous, directory, snapshots: store } =
+            self;
         let plan = Plan { pin, apart, directory, store, ..options.plan };
         let plan = Plan { network: network.unwrap_or(plan.network), ..plan };
-        Options { plan, network, quotas: quota.clone(), ..options }
+        Options { plan, network, quotas: quota.clone(), previous: previous.clone(), ..options }
     }
 }
 

@@ -37,6 +37,8 @@ use crate::{
 pub struct Options {
     /// Its program must call [`crate::play_part`]. The workload sets the nodes and TLS.
     pub plan: Plan,
+    /// The program of another release, which the nodes run until they are upgraded.
+    pub previous: Option<std::path::PathBuf>,
     /// Overrides the workload's network, as that overrides the plan's.
     pub network: Option<NetworkKind>,
     /// The cores that each process gets in the first `squeeze`, in the second, and so on. Without
@@ -64,6 +66,7 @@ impl Options {
     pub fn new(plan: Plan) -> Self {
         Self {
             plan,
+            previous: None,
             network: None,
             quotas: Vec::new(),
             is_control: false,
@@ -160,6 +163,7 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
     let (nodes, tls) = (workload.cluster.nodes, workload.cluster.tls);
     let store_delay = Duration::from_millis(workload.cluster.snapshot_delay_ms);
     let mut plan = Plan { nodes, tls, store_delay, ..options.plan.clone() };
+    plan.program = options.previous.clone().unwrap_or(plan.program);
     plan.network = options.network.or(workload.cluster.network).unwrap_or(plan.network);
     plan.zones = workload.cluster.zones.map_or(plan.zones, usize::from);
     plan.balancer_notice_s = workload.cluster.balancer_notice_s;
@@ -306,7 +310,7 @@ impl Run<'_> {
         let brief = Brief::new(population, options, cluster.credentials(), cluster.doors());
         let (source, spawn) = (|nth| cluster.client_address(nth), |command| cluster.spawn(command));
         let generators =
-            Generators::start(population, &brief, &cluster.plan().program, source, spawn)?;
+            Generators::start(population, &brief, &options.plan.program, source, spawn)?;
         if cluster.plan().pin {
             cluster.pin(generators.pids())?;
         } else if cluster.plan().apart {
