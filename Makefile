@@ -60,10 +60,12 @@ networks: test-tools
 tools := $(CURDIR)/target/tools
 python := PYTHONPATH=$(tools)/python python3
 
-# The Helm chart under traffic, on a real control plane. It needs root, and takes ten minutes.
+# The Helm chart under traffic, on a real control plane. It needs root, and takes fifteen minutes.
+pod-programs := --release -p decant-cli -p decant --bin decant --example counter
 kubernetes:
 	@scripts/install-tools kubernetes
-	cargo build --release --locked -p decant-cli -p decant --bin decant --example counter
+	cargo build --locked $(pod-programs)
+	previous=$$(scripts/build-previous $(pod-programs)) && PREVIOUS=$$previous \
 	PATH="$(tools)/etcd:$(tools)/kubernetes/bin:$$PATH" $(python) -m testing.kubernetes $(STORIES)
 
 # These three need `test-tools`.

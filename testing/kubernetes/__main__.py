@@ -23,6 +23,9 @@ def _build_images() -> None:
         cp game:1/game game:2; echo another build >> game:2/game
         cp /bin/false game:broken/game
         install -D -t etcd:3.7 {shutil.which("etcd")}""")
+    previous = stories.PREVIOUS or RELEASE
+    shell(f"""cd {IMAGES}; install -D -s -t game:0 {previous}/decant
+        install -s {previous}/examples/counter game:0/game""")
 
 
 def _crash(failure: threading.ExceptHookArgs) -> None:

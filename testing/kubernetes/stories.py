@@ -1,5 +1,7 @@
 """What happens to a release while its players play."""
 
+import json
+import os
 import time
 
 from .control_plane import api
@@ -8,17 +10,20 @@ from .machines import MACHINES, OUTSIDE, ROOT, SCRATCH, address_of, say, shell, 
 from .metrics import Metrics, start_metrics
 from .release import Release
 
+# The programs of the release before. Without those, today's build plays it.
+PREVIOUS = os.environ.get("PREVIOUS")
+
 
 def front(kubelet: Kubelet) -> None:
     """No plain WebSocket breaks, no login fails, and every pod that is stopped exits with 0."""
     say("install, behind a front")
     release = Release("front", "10.0.9.9", "privileged")
-    release.upgrade()
-    release.settle(6, "game:1")
+    release.upgrade("image=game:0", *([] if PREVIOUS else ["front.settings=hold_version=true"]))
+    release.settle(6, "game:0")
     say(release.decant("nodes") + release.decant("doctor"))
     kubelet.endings.clear()
     players = release.players(40)
-    for step in [_roll, _go_back_from_a_crash, _evict, _back_up, _scale]:
+    for step in [_upgrade_decant, _roll, _go_back_from_a_crash, _evict, _back_up, _scale]:
         step(release)
         players.check()
         rough = [it for it in kubelet.endings if it.code and it.image != "game:broken"]
@@ -42,6 +47,24 @@ def _change_the_doors(release: Release, kubelet: Kubelet) -> None:
     release.upgrade("front.doors=12")
     release.settle(6, "game:1")
     say(release.decant("doctor"))
+
+
+def _upgrade_decant(release: Release) -> None:
+    def version() -> int:
+        return int(json.loads(release.decant("status --json || true"))["upgrade"]["version"])
+
+    say("upgrade Decant itself, and roll back")
+    before = version()
+    release.upgrade()
+    release.settle(6, "game:1")
+    release.helm("rollback decant")
+    release.settle(6, "game:0")
+    say("upgrade it again, and finish")
+    release.upgrade()
+    release.settle(6, "game:1")
+    assert version() == before, "the version has risen by itself"
+    release.decant("upgrade finish")
+    until("the next version", lambda: version() == before + 1)
 
 
 def _roll(release: Release) -> None:
