@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use decant_object_store::Names;
+use decant_names::Names;
 use reqwest::{
     Client, ClientBuilder,
     dns::{Addrs, Name, Resolve, Resolving},

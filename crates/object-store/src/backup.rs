@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use decant_core::api::backup::{Manifest, Part, checksum};
+use decant_names::Names;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::backend::{self, Backend};
 use crate::requests::{self, Service};
-use crate::{Error, Names, Objects, Options, marker::MARKERS};
+use crate::{Error, Objects, Options, marker::MARKERS};
 
 const MANIFEST: &str = "manifest.json";
 /// Where each attempt's own manifest is, within the home.

@@ -15,7 +15,6 @@ mod key;
 mod lanes;
 mod listing;
 mod marker;
-mod names;
 mod patience;
 mod requests;
 mod sign;
@@ -32,7 +31,7 @@ use decant_core::api::objects::{ObjectError, ObjectReply, ObjectRequest, Request
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::{backend::Backend, requests::Service};
-pub use crate::{backup::Backup, error::Error, marker::Marker, names::Names};
+pub use crate::{backup::Backup, error::Error, marker::Marker};
 
 /// These only move bytes. Files are used, and large objects are signed, on further threads.
 const THREADS: usize = 2;

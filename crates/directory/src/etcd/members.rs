@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    net::SocketAddr,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -12,6 +13,8 @@ use std::{
     time::Duration,
 };
 
+use decant_names::Names;
+use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
@@ -28,7 +31,8 @@ use crate::{Error, EtcdOptions, EtcdTls, store::within};
 /// How long the preferred member has a read to itself, before the others are asked too.
 const HEAD_START: Duration = Duration::from_millis(200);
 const READ_DEADLINE: Duration = Duration::from_millis(700);
-/// A silent connection is replaced this often: after a cut, TCP's back-off outlasts the cut.
+/// A connection that is of no use is replaced this often. After a cut, TCP's back-off outlasts the cut. And one address or
+/// name may stand for several members, so the next connection may reach one that serves.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(2);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -78,7 +82,7 @@ impl Member {
         if target.looked_at.elapsed() > RECONNECT_INTERVAL {
             self.follow_files(target);
         }
-        let connect = || (Client::new(target.endpoint.connect_lazy()), Instant::now());
+        let connect = || (dial(&target.endpoint), Instant::now());
         self.connection().get_or_insert_with(connect).0.clone()
     }
 
@@ -99,11 +103,11 @@ impl Member {
         request: impl AsyncFnOnce(Client) -> Result<T, Error>,
         deadline: Duration,
     ) -> Result<T, Error> {
-        let answer = within(deadline, async { Ok(request(self.client()).await) }).await;
-        if answer.is_err() {
-            self.connection().take_if(|(_, made)| made.elapsed() > RECONNECT_INTERVAL);
-        }
-        answer?
+        within(deadline, request(self.client())).await.inspect_err(|_| self.reconnect())
+    }
+
+    fn reconnect(&self) {
+        self.connection().take_if(|(_, made)| made.elapsed() > RECONNECT_INTERVAL);
     }
 }
 
@@ -176,6 +180,9 @@ impl Members {
         loop {
             match ended {
                 Some(Ok((index, Ok(read)))) => {
+                    if known.is_some() && !is_known(&read) {
+                        self.all[index].reconnect();
+                    }
                     let alike = others.entry(read.header.cluster_id).or_default();
                     if is_known(&read) || 2 * (alike.len() + 1) > self.all.len() {
                         self.slowness.note_answer(began);
@@ -246,7 +253,20 @@ impl Members {
 /// A new connection, with the certificates as they are now.
 pub(super) fn connect(url: &str, files: Option<&EtcdTls>) -> Result<Client, Error> {
     let tls = files.map(read_pems).transpose()?.as_ref().map(tls_config);
-    Ok(Client::new(endpoint(url, tls)?.connect_lazy()))
+    Ok(dial(&endpoint(url, tls)?))
+}
+
+/// The client connects at its first request, to any of its name's addresses.
+fn dial(endpoint: &Endpoint) -> Client {
+    let look_up = |name: Name| async move {
+        let found = Names::of_process().shuffled_addresses_of(name.as_str()).await;
+        found.map(|all| all.into_iter().map(|ip| SocketAddr::new(ip, 0)))
+    };
+    let mut connector = HttpConnector::new_with_resolver(tower::service_fn(look_up));
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(RECONNECT_INTERVAL));
+    Client::new(endpoint.connect_with_connector_lazy(connector))
 }
 
 pub(super) fn disagreement(one: &str, other: &str) -> String {
@@ -262,7 +282,6 @@ fn endpoint(url: &str, tls: Option<ClientTlsConfig>) -> Result<Endpoint, Error> 
         Some(_) => return Err(bad(&"use https with certificates, and http without")),
     };
     let endpoint = Endpoint::from_shared(format!("{scheme}://{address}")).map_err(|e| bad(&e))?;
-    let endpoint = endpoint.tcp_nodelay(true).connect_timeout(RECONNECT_INTERVAL);
     match tls {
         Some(tls) => endpoint
             .tls_config(tls)

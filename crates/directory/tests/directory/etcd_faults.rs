@@ -8,7 +8,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 
 use crate::{
     Fixture,
-    etcd::{Etcd, PREFIX, options},
+    etcd::{Etcd, Member, PREFIX, options},
     node::{Node, absent, is},
     relay::Relay,
 };
@@ -73,6 +73,28 @@ async fn a_member_of_another_etcd_is_passed_over_and_named() {
     );
     let refusal = recover(&Backend::Etcd(mixed), &[], |_| Ok(())).await.unwrap_err();
     assert!(refusal.to_string().contains("different etcds"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_node_behind_a_balancer_leaves_a_member_that_is_a_stray_or_has_no_leader() {
+    let (etcd, mut other) = (Etcd::start().await, Etcd::start().await);
+    let sound = etcd.members[etcd.leader().await].client;
+    let relay = Relay::to(sound).await;
+    let mut node = Node::join(Backend::Etcd(options([relay.address])), None).await;
+    node.swap(absent("shard"), is("shard", 0)).await;
+    other.leader().await;
+    for (generation, complaint) in [(1, "can't be trusted"), (2, "no leader")] {
+        relay.lead_to(other.members[0].client);
+        relay.set_open(false);
+        node.complains("no answer").await;
+        relay.set_open(true);
+        node.complains(complaint).await;
+
+        relay.lead_to(sound);
+        node.until("it is reachable", |node| node.reachable).await;
+        node.swap(is("shard", generation - 1), is("shard", generation)).await;
+        other.members[1..].iter_mut().for_each(Member::kill);
+    }
 }
 
 #[tokio::test]

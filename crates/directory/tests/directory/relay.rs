@@ -21,6 +21,7 @@ pub(crate) fn private_address() -> SocketAddr {
 
 pub(crate) struct Relay {
     pub(crate) address: SocketAddr,
+    server: watch::Sender<SocketAddr>,
     open: watch::Sender<bool>,
     delay: watch::Sender<Duration>,
     _task: JoinSet<()>,
@@ -32,9 +33,11 @@ impl Relay {
         let (address, open) = (listener.local_addr().unwrap(), watch::Sender::new(true));
         let (mut task, is_open) = (JoinSet::new(), open.subscribe());
         let (delay, delays) = watch::channel(Duration::ZERO);
+        let (server, servers) = watch::channel(server);
         task.spawn(async move {
             while let Ok((mut near, _)) = listener.accept().await {
-                let (mut is_open, delay) = (is_open.clone(), delays.clone());
+                let (mut is_open, delay, server) =
+                    (is_open.clone(), delays.clone(), *servers.borrow());
                 tokio::spawn(async move {
                     let Ok(mut far) = TcpStream::connect(server).await else { return };
                     tokio::select! {
@@ -46,7 +49,12 @@ impl Relay {
                 });
             }
         });
-        Self { address, open, delay, _task: task }
+        Self { address, server, open, delay, _task: task }
+    }
+
+    /// Leads new connections elsewhere, and leaves the others alone, as a load balancer does.
+    pub(crate) fn lead_to(&self, server: SocketAddr) {
+        self.server.send_replace(server);
     }
 
     /// A connection that meets a cut stays silent for ever, and is never closed.

@@ -11,7 +11,8 @@ use decant_core::{
     driver::Event,
 };
 use decant_directory::Directory;
-use decant_object_store::{Error as StoreError, Finished, Marker, Names, Objects};
+use decant_names::Names;
+use decant_object_store::{Error as StoreError, Finished, Marker, Objects};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 

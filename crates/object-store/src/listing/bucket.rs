@@ -5,6 +5,8 @@
 use std::{collections::HashSet, sync::Arc};
 
 use async_trait::async_trait;
+use decant_names::Names;
+use object_store::client::{DnsFuture, DnsResolver};
 use object_store::{
     ClientOptions,
     aws::AmazonS3,
@@ -17,7 +19,7 @@ use object_store::{
 use serde::Deserialize;
 
 use super::Entry;
-use crate::{Error, names::Names, patience::Patience};
+use crate::{Error, patience::Patience};
 
 /// The objects under `root` whose keys start with `prefix`.
 pub(crate) async fn list(
@@ -44,13 +46,23 @@ pub(crate) async fn list(
     }
 }
 
+#[derive(Debug)]
+struct Resolver;
+
+impl DnsResolver for Resolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let host = host.to_owned();
+        Box::pin(async move { Ok(Names::of_process().shuffled_addresses_of(&host).await?) })
+    }
+}
+
 /// Gives the library its usual client, with the check of pages and with [`Names`].
 #[derive(Debug)]
 pub(crate) struct Connector;
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let options = options.clone().with_dns_resolver(Arc::new(Names::of_process()));
+        let options = options.clone().with_dns_resolver(Arc::new(Resolver));
         Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(&options)?)))
     }
 }

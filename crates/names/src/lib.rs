@@ -1,25 +1,22 @@
-//! Looks up the addresses of a bucket's servers, and of others that are asked over HTTP.
+//! Looks up the addresses of etcd, of a bucket's servers, and of others that are asked over HTTP.
 //!
-//! The library has 5 s to connect, and a lookup needs more than that if a name server is silent. A longer limit would keep
+//! A client has a few seconds to connect, and a lookup needs more than that if a name server is silent. A longer limit would keep
 //! requests waiting on a dead address. So a late lookup runs on, and the last one's addresses stand in for it.
 
 use std::{
     collections::HashMap,
-    hash::{BuildHasher, RandomState},
+    io,
     net::{IpAddr, ToSocketAddrs},
     sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
-use object_store::client::{DnsError, DnsFuture, DnsResolver};
 use tokio::{task::spawn_blocking, time::timeout};
 
-use crate::lanes::PATIENCE;
-
 /// This leaves a request most of its time.
-const LOOKUP_IS_LATE: Duration = PATIENCE.checked_div(3).unwrap();
+const LOOKUP_IS_LATE: Duration = Duration::from_secs(1);
 
-type Found = Result<Vec<IpAddr>, DnsError>;
+type Found = io::Result<Vec<IpAddr>>;
 
 /// What the last lookup of each name has found.
 #[derive(Debug, Clone)]
@@ -33,19 +30,6 @@ enum Last {
     Failed,
 }
 
-impl DnsResolver for Names {
-    fn resolve(&self, host: &str) -> DnsFuture {
-        let (names, host) = (self.clone(), host.to_owned());
-        Box::pin(async move {
-            let mut addresses = names.addresses_of(&host).await?;
-            // In a random order, so that connections spread over the servers.
-            let order = RandomState::new();
-            addresses.sort_by_key(|address| order.hash_one(address));
-            Ok(addresses)
-        })
-    }
-}
-
 impl Names {
     /// All clients share what is known, since some last for only one request.
     pub fn of_process() -> Self {
@@ -56,6 +40,13 @@ impl Names {
     /// Looks a name up. If that is late, gives what the last lookup has found.
     pub async fn addresses_of(&self, host: &str) -> Found {
         self.find(host, look_up(host.to_owned())).await
+    }
+
+    /// The same in a random order, so that connections spread over the servers, and the next try may reach another.
+    pub async fn shuffled_addresses_of(&self, host: &str) -> Found {
+        let mut addresses = self.addresses_of(host).await?;
+        fastrand::shuffle(&mut addresses);
+        Ok(addresses)
     }
 
     /// Whether some name's first lookup is under way, so that its server can't have been asked yet.
@@ -106,7 +97,7 @@ mod tests {
     async fn connect(names: &Names, ms: u64, byte: Option<u8>) -> Option<u8> {
         let lookup = async move {
             tokio::time::sleep(Duration::from_millis(ms)).await;
-            Ok(vec![IpAddr::from([10, 0, 0, byte.ok_or("no such name")?])])
+            Ok(vec![IpAddr::from([10, 0, 0, byte.ok_or(io::ErrorKind::NotFound)?])])
         };
         let found = timeout(Duration::from_secs(5), names.find("bucket", lookup)).await;
         tokio::time::sleep(Duration::from_millis(ms)).await;
