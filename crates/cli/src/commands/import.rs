@@ -34,7 +34,10 @@ use crate::{
 };
 
 const BATCH_LINES: usize = 8000;
-const BATCH_BYTES: usize = 16 << 20;
+/// A node holds a request as text and parsed, before its budget of memory can make any actor wait. So a batch takes one
+/// part in this many of what is free of that budget, within these sizes. The first batch has the least.
+const PARTS_OF_THE_BUDGET: u64 = 32;
+const BATCH_BYTES: (u64, u64) = (256 << 10, 16 << 20);
 const PAUSE: Duration = Duration::from_millis(500);
 /// The order for a batch expires after so long. That outlasts a recovery.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -80,6 +83,7 @@ struct Importer<'a> {
     cluster: &'a Cluster,
     replace: bool,
     from_backup: bool,
+    batch_bytes: u64,
     tally: Tally,
     /// The lines that their actors have refused, while an earlier try may still be on its way.
     refused_for_now: Vec<(Line, Refusal)>,
@@ -152,6 +156,7 @@ impl<'a> Importer<'a> {
             cluster,
             replace,
             from_backup: false,
+            batch_bytes: BATCH_BYTES.0,
             tally: Tally::default(),
             refused_for_now: Vec::new(),
         }
@@ -177,7 +182,7 @@ impl<'a> Importer<'a> {
                 Ok(dump) => batch.push(Line { number, dump, is_in_doubt: false }),
             }
             bytes += line.len();
-            if batch.len() >= BATCH_LINES || bytes >= BATCH_BYTES {
+            if batch.len() >= BATCH_LINES || bytes as u64 >= self.batch_bytes {
                 self.send(std::mem::take(&mut batch)).await?;
                 bytes = 0;
             }
@@ -265,8 +270,11 @@ impl<'a> Importer<'a> {
         }
     }
 
-    async fn new_order(&self, lifetime: Duration) -> Result<GivenOrder, ClientError> {
-        GivenOrder::new(&self.cluster.ready_node().await?.status().await?, lifetime)
+    async fn new_order(&mut self, lifetime: Duration) -> Result<GivenOrder, ClientError> {
+        let status = self.cluster.ready_node().await?.status().await?;
+        let free_bytes = status.memory.budget_bytes.saturating_sub(status.memory.used_bytes);
+        self.batch_bytes = (free_bytes / PARTS_OF_THE_BUDGET).clamp(BATCH_BYTES.0, BATCH_BYTES.1);
+        GivenOrder::new(&status, lifetime)
     }
 
     /// Gives each line to its actor's node. Those without an outcome stay.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::api::errors::DataError;
-use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
+use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES, COPIES_OF_A_BATCH};
 use crate::cold_storage::Fetcher;
 use crate::context::{Budget, Context};
 use crate::encoding::Rope;
@@ -32,7 +32,8 @@ impl Batches {
 
     /// Works on the next batch.
     pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) {
-        self.is_gathered = self.gather(BATCH_BYTES.min(cx.config.budget_part() as usize), budget);
+        let most_bytes = BATCH_BYTES.min((cx.config.budget_part() / COPIES_OF_A_BATCH) as usize);
+        self.is_gathered = self.gather(most_bytes.max(1), budget);
         if self.is_gathered { self.fetcher.advance(cx) } else { cx.wake_now() }
     }
 

@@ -15,5 +15,8 @@ variable! {
 pub(crate) const ABANDONED_AFTER: Duration = secs(15);
 /// A batch ends when it reaches either of these limits, which bounds a backup's memory use.
 pub(crate) const BATCH_BYTES: usize = 16 << 20;
+/// An export holds the next batch, and the last as a page, as that page's copy and as an answer. All must fit into
+/// one part of the budget of memory.
+pub(crate) const COPIES_OF_A_BATCH: u64 = 4;
 /// The other of those limits.
 pub(crate) const BATCH_ACTORS: usize = 4096;
