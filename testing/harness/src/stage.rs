@@ -18,7 +18,8 @@ use crate::{
 /// Clusters that starve each other of CPU would take each other's slowness for deaths.
 static CLUSTERS_AT_ONCE: LazyLock<Semaphore> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((cores / 2).clamp(1, 4))
+    // Some tests have two clusters.
+    Semaphore::new((cores / 2).clamp(2, 4))
 });
 
 /// A cluster for one test. Only a few run at once, and a failed test shows its nodes' warnings.
