@@ -73,6 +73,33 @@ impl Actor {
         self.mailbox.from_within.extend(idle.map(Input::CloseStream));
     }
 
+    /// How many of its next sweeps would only [add to its ages](Self::add_calm_sweeps), if nothing else happens to it.
+    pub(crate) fn calm_sweeps(&self, setup: &Setup) -> u32 {
+        let (runtime, patience) = (&self.runtime, setup.ms_of(setup.sweeps_to_expire) / 2);
+        if !self.may_age_in_place(setup)
+            || !runtime.receipts.is_empty()
+            || !runtime.refusals.is_empty()
+        {
+            return 0;
+        }
+        let of_sessions = runtime.sessions.all.values().map(|it| {
+            let left = patience.saturating_sub(it.silent_ms) / setup.ms_of(1);
+            if it.is_open() && !it.rights.may_be_revoked() { left as u32 } else { 0 }
+        });
+        of_sessions.fold(runtime.letters.calm_sweeps(setup.sweeps_to_expire), u32::min)
+    }
+
+    pub(crate) fn add_calm_sweeps(&mut self, sweeps: u8, sweep_ms: u16) {
+        let ms = u64::from(sweeps) * u64::from(sweep_ms);
+        self.runtime.sessions.all.values_mut().for_each(|it| it.silent_ms += ms);
+        self.runtime.letters.add_calm_sweeps(sweeps.into());
+    }
+
+    /// Whether having been idle for long changes nothing, since a client keeps it awake and it has no instance to free.
+    pub(crate) fn is_done_resting(&self) -> bool {
+        !self.would_unload() && self.runtime.sessions.any_open()
+    }
+
     /// The player of each session that counts against one.
     pub(crate) fn players(&self) -> impl Iterator<Item = SubjectId> {
         let open = self.runtime.sessions.all.current().values().filter(|it| it.is_open());

@@ -8,6 +8,12 @@ use crate::api::tuning::usage::RANKED_ACTORS;
 pub(crate) struct Ranking([Vec<ActorUse>; ActorUse::MEASURES.len()]);
 
 impl Ranking {
+    /// The size that an actor which took no time must pass to be ranked.
+    pub(super) fn least_bytes(&self) -> u64 {
+        let [.., by_size] = &self.0;
+        by_size.get(RANKED_ACTORS - 1).map_or(0, |it| it.bytes)
+    }
+
     pub(super) fn consider(&mut self, actor: &ActorUse) {
         for (list, measure) in self.0.iter_mut().zip(ActorUse::MEASURES) {
             if measure(actor) > list.get(RANKED_ACTORS - 1).map_or(0, measure) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::actor::{Actor, Report, Restrained, Used};
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
@@ -29,6 +30,26 @@ pub(super) struct Rates {
     quotas: FxHashMap<SubjectId, usize>,
     /// Visits share it.
     pub(super) restrained: Arc<Restrained>,
+}
+
+/// What an idle actor adds to the sums of each sweep.
+#[derive(Default)]
+pub(super) struct Tally {
+    sessions: SmallVec<[SubjectId; 1]>,
+    quotas: Box<[(SubjectId, usize)]>,
+}
+
+impl Tally {
+    pub(super) fn of(actor: &Actor) -> Self {
+        Self { sessions: actor.players().collect(), quotas: quotas_of(actor).collect() }
+    }
+}
+
+/// One quota counts only in part. It has its own limit, and may hold a game's clockwork, which must
+/// not stop the player who has wound it at all other actors.
+pub(super) fn quotas_of(actor: &Actor) -> impl Iterator<Item = (SubjectId, usize)> {
+    let most = QUOTAS_PER_NODE_BYTES / QUOTAS_TO_OVERSPEND;
+    actor.quotas().map(move |(player, bytes)| (SubjectId::of(player), bytes.min(most)))
 }
 
 impl Rates {
@@ -68,21 +89,21 @@ impl Rates {
         players.for_each(|it| *self.sessions.entry(it).or_default() += 1);
     }
 
-    /// One quota counts only in part. It has its own limit, and may hold a game's clockwork, which must
-    /// not stop the player who has wound it at all other actors.
-    pub(super) fn count_quotas(&mut self, actor: &Actor) {
-        for (player, bytes) in actor.quotas() {
-            *self.quotas.entry(SubjectId::of(player)).or_default() +=
-                bytes.min(QUOTAS_PER_NODE_BYTES / QUOTAS_TO_OVERSPEND);
-        }
+    pub(super) fn count_quotas(&mut self, quotas: impl Iterator<Item = (SubjectId, usize)>) {
+        quotas.for_each(|(player, bytes)| *self.quotas.entry(player).or_default() += bytes);
+    }
+
+    pub(super) fn count(&mut self, Tally { sessions, quotas }: &Tally) {
+        self.count_sessions(sessions.iter().copied());
+        self.count_quotas(quotas.iter().copied());
     }
 
     /// Counting with each join and close would be exact. This is a sweep late, in which the rate of
     /// joins bounds what a player can add, and it needs nothing of a move.
     pub(super) fn begin_sweep(&mut self, most_sessions: usize) {
         let those_with = |sums: &mut FxHashMap<SubjectId, usize>, least| {
-            let sums = std::mem::take(sums).into_iter();
-            sums.filter(|(_, sum)| *sum >= least).map(|(player, _)| player).collect()
+            sums.shrink_to(2 * sums.len());
+            sums.drain().filter(|(_, sum)| *sum >= least).map(|(player, _)| player).collect()
         };
         let restrained = Arc::make_mut(&mut self.restrained);
         restrained.crowding = those_with(&mut self.sessions, most_sessions);

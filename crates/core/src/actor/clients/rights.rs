@@ -35,6 +35,11 @@ impl Rights {
     pub(in crate::actor) fn new(mark: ClaimsMark, vouched_by: KeyName) -> Self {
         Self { mark, vouched_by, ..Self::default() }
     }
+
+    /// Whether they rest on a key that no gateway sees to.
+    pub(in crate::actor) fn may_be_revoked(&self) -> bool {
+        self.have_claims_changed
+    }
 }
 
 impl Session {
@@ -63,7 +68,7 @@ impl Session {
 
     /// Whether it is open on the word of a key that is no longer trusted.
     pub(in crate::actor) fn is_revoked(&self, setup: &Setup) -> bool {
-        self.rights.have_claims_changed
+        self.rights.may_be_revoked()
             && self.is_open()
             && setup.trust.as_ref().is_some_and(|trust| !trust.accepts(&self.rights.vouched_by))
     }

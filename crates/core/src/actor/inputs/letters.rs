@@ -357,7 +357,7 @@ impl Letters {
         if self.is_empty() {
             (self.inlets, self.outlets, self.large) = Default::default();
         }
-        self.outlets.values_mut().for_each(|outlet| outlet.idle_sweeps += 1);
+        self.add_calm_sweeps(1);
     }
 
     /// The receivers of the open streams that have been idle for at least so many sweeps.
@@ -373,6 +373,19 @@ impl Letters {
     /// Whether this stream leads to one of the game's actors, and not to one of Decant's own.
     pub(in crate::actor) fn leads_into_the_game(&self, id: OutletId) -> bool {
         self.outlets.get(&id).is_some_and(|it| !it.to.kind().starts_with(Address::RESERVED))
+    }
+
+    /// For how many sweeps nothing would change but the ages of the open streams.
+    pub(in crate::actor) fn calm_sweeps(&self, idle_for: u32) -> u32 {
+        if self.doubted.0 > 0 || self.inlets.values().any(|it| it.closed_ms.is_some()) {
+            return 0;
+        }
+        let left = self.outlets.values().map(|it| idle_for.saturating_sub(it.idle_sweeps));
+        left.min().unwrap_or(u32::MAX)
+    }
+
+    pub(in crate::actor) fn add_calm_sweeps(&mut self, sweeps: u32) {
+        self.outlets.values_mut().for_each(|outlet| outlet.idle_sweeps += sweeps);
     }
 
     /// Whether there is an open stream to `receiver`, and all on it is acknowledged.

@@ -6,6 +6,17 @@ use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::cache::{NODE_LINES, prefetch, prefetch_parts};
 use crate::mail::Envelope;
 
+impl Actor {
+    /// Fetches what a sweep will read of these actors, a level of pointers at a time.
+    pub(crate) fn prefetch_for_sweep<'a>(actors: impl Iterator<Item = &'a Self> + Clone) {
+        actors.clone().for_each(prefetch);
+        actors.clone().for_each(|it| prefetch_parts(&it.runtime, NODE_LINES));
+        for actor in actors {
+            actor.runtime.sessions.all.values().take(PREFETCHED_EVENTS).for_each(prefetch);
+        }
+    }
+}
+
 impl Visit {
     /// Goes down their pointers a level at a time, so that all of them together wait for memory once for each level.
     pub(crate) fn prefetch<'a>(visits: impl Iterator<Item = &'a Self> + Clone) {

@@ -100,6 +100,6 @@ impl Actors {
             State::Idle | State::Blocked(_) if slot.followed.is_empty() => slot.weight(),
             _ => slot.charge.weight,
         };
-        self.by_id.values().map(|slot| count(slot)).sum()
+        self.within(crate::ids::Range::ALL).map(|(_, slot)| count(slot)).sum()
     }
 }

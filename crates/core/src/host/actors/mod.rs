@@ -9,18 +9,20 @@ mod slot;
 mod spare;
 mod state;
 mod stopped;
+mod table;
 mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_wire::Address;
-use rustc_hash::FxHashMap;
 
 use self::agenda::Agenda;
 use self::credit::Credit;
 pub(super) use self::slot::{Slot, SnapshotJob, Stay};
 pub(super) use self::state::{Need, Obstacle, State};
 pub(crate) use self::stopped::Stopped;
+pub(super) use self::table::Skip;
+use self::table::Table;
 pub(super) use self::usage::Usage;
 use super::shard::Shards;
 use crate::actor::Actor;
@@ -31,9 +33,7 @@ use crate::time::WallTime;
 
 #[derive(Default)]
 pub(super) struct Actors {
-    /// Every message looks its actor up, so that goes by hash. Moves and sweeps go in order.
-    by_id: FxHashMap<ActorId, Box<Slot>>,
-    order: BTreeSet<ActorId>,
+    by_id: Table,
     /// Those that have become ready since the scheduler last looked.
     newly_ready: Vec<ActorId>,
     blocked: BTreeSet<(Obstacle, ActorId)>,
@@ -50,23 +50,23 @@ pub(super) struct Actors {
 
 impl Actors {
     pub(super) fn len(&self) -> usize {
-        self.order.len()
+        self.by_id.len()
     }
 
     pub(super) fn get(&self, id: ActorId) -> Option<&Slot> {
-        self.by_id.get(&id).map(Box::as_ref)
+        self.by_id.get(&id)
     }
 
     pub(super) fn get_mut(&mut self, id: ActorId) -> Option<&mut Slot> {
-        self.by_id.get_mut(&id).map(Box::as_mut)
+        self.by_id.get_mut(&id)
     }
 
     pub(super) fn ids(&self, range: Range) -> impl Iterator<Item = ActorId> {
-        self.order.range(range.ids()).copied()
+        self.by_id.ids(range)
     }
 
     pub(super) fn within(&self, range: Range) -> impl Iterator<Item = (ActorId, &Slot)> {
-        self.ids(range).map(|id| (id, &*self.by_id[&id]))
+        self.ids(range).map(|id| (id, self.get(id).expect("it is listed")))
     }
 
     pub(super) fn blocked_by(&self, obstacle: Obstacle) -> impl Iterator<Item = ActorId> {
@@ -87,7 +87,6 @@ impl Actors {
     }
 
     pub(super) fn insert(&mut self, id: ActorId, mut slot: Slot) {
-        assert!(self.order.insert(id), "{id} is awake twice");
         if let State::Blocked(obstacle) = slot.state {
             self.blocked.insert((obstacle, id));
         }
@@ -100,7 +99,6 @@ impl Actors {
     pub(super) fn remove(&mut self, id: ActorId) -> Box<Slot> {
         self.enter(id, State::Idle);
         let mut slot = self.by_id.remove(&id).expect("it has just become idle");
-        self.order.remove(&id);
         self.stopped.remove(&id);
         self.tombstones.remove(&id);
         self.agenda.note(id, &mut slot.alarm, None);
@@ -110,11 +108,8 @@ impl Actors {
         slot
     }
 
-    /// Frees the capacity that removed actors have left unused.
     pub(super) fn shrink(&mut self) {
-        if self.by_id.capacity() > 8 * self.len() {
-            self.by_id.shrink_to(2 * self.len());
-        }
+        self.by_id.shrink();
     }
 
     /// Every change of state goes through here.

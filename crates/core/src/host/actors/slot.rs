@@ -21,6 +21,8 @@ use crate::time::{Instant, WallTime};
 pub(in crate::host) struct Slot {
     /// Only [`Actors`](super::Actors) changes it, which keeps an index of it.
     pub(super) state: State,
+    /// Whether the table has a [`Skip`](super::Skip) for it.
+    pub(super) is_skipped: bool,
     /// Absent while a worker has it, and until it is restored from the image.
     pub(in crate::host) actor: Option<Box<Actor>>,
     /// Known from its first visit on.
@@ -103,6 +105,7 @@ impl Slot {
             } else {
                 State::Blocked(Obstacle::Unfetched)
             },
+            is_skipped: false,
             actor: None,
             address: None,
             image,

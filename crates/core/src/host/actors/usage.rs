@@ -73,6 +73,12 @@ impl Usage {
         self.note_time_behind(Duration::ZERO);
     }
 
+    /// The same for sweeps that have skipped it, after one such pause.
+    pub(super) fn note_idle_sweeps(&mut self, count: u8) {
+        self.idle_sweeps = self.idle_sweeps.saturating_add(count.into());
+        self.slowness /= 2_u32.saturating_pow(count.into());
+    }
+
     /// Notes how long its last visit has lasted, with its waits for a worker and for the log.
     pub(in crate::host) fn note_time_behind(&mut self, lasted: Duration) {
         let us = lasted.as_micros().try_into().unwrap_or(u32::MAX);
