@@ -246,6 +246,19 @@ impl Rope {
         front
     }
 
+    /// The last `count` bytes. It touches no earlier part.
+    pub(crate) fn last(&self, count: usize) -> Self {
+        let (mut last, mut parts) = (Self::default(), self.parts.iter().rev());
+        while last.len < count
+            && let Some(part) = parts.next()
+        {
+            let part = part.slice(part.len().saturating_sub(count - last.len)..);
+            last.len += part.len();
+            last.parts.push_front(part);
+        }
+        last
+    }
+
     /// The bytes in one buffer. It copies them only if they are in several.
     pub(crate) fn joined(&self) -> Bytes {
         match self.parts.front() {

@@ -81,20 +81,42 @@ impl Catalog {
 
     pub(crate) fn insert(&mut self, actor: ActorId, place: Place) {
         let Place { first: Extent { offset, len, .. }, wake, .. } = place;
-        let number = self.objects.add(place.first);
-        place.more.iter().for_each(|extent| _ = self.objects.add(*extent));
-        self.remove(Range::only(actor));
-        self.more.extend((!place.more.is_empty()).then_some((actor, place.more)));
-        self.sleeps.extend(wake.sleep().map(|_| (actor, wake)));
+        let page = self.pages.range_mut(..=actor).next_back().map(|(_, page)| page);
+        let old = page.and_then(|page| {
+            let at = page.binary_search_by_key(&actor, |row| row.actor).ok()?;
+            Some(&mut Arc::make_mut(page)[at])
+        });
+        let old_more = match place.more.is_empty() {
+            true => self.more.remove(&actor),
+            false => self.more.insert(actor, place.more.clone()),
+        };
+        // A checkpoint mostly adds one extent to those that the actor has.
+        let old_extents = old.as_deref().map(|row| self.objects.extent(row));
+        let old_extents = old_extents.into_iter().chain(old_more.iter().flatten().copied());
+        let kept = old_extents.clone().zip(place.extents()).take_while(|it| it.0 == it.1).count();
+        place.extents().skip(kept).for_each(|extent| self.objects.add(extent));
+        old_extents.skip(kept).for_each(|extent| self.objects.subtract(extent));
+        match wake.sleep() {
+            Some(_) => _ = self.sleeps.insert(actor, wake),
+            None => _ = self.sleeps.remove(&actor),
+        }
+        let (number, _) = self.objects.in_use[&place.first.object];
         let object = if wake == Wake::Now { number | AWAKE } else { number };
-        let key = self.page_of(actor).or(self.pages.keys().next().copied());
+        let row = Row { actor, object, offset, len };
+        match old {
+            Some(old) => *old = row,
+            None => self.add_row(row),
+        }
+    }
+
+    fn add_row(&mut self, new: Row) {
+        let key = self.page_of(new.actor).or(self.pages.keys().next().copied());
         let mut page = key.and_then(|key| self.pages.remove(&key)).unwrap_or_default();
         let rows = Arc::make_mut(&mut page);
         if rows.len() == rows.capacity() {
             rows.reserve_exact(ROWS_PER_GROWTH);
         }
-        let at = rows.partition_point(|row| { row.actor } < actor);
-        rows.insert(at, Row { actor, object, offset, len });
+        rows.insert(rows.partition_point(|row| { row.actor } < { new.actor }), new);
         if rows.len() > ROWS_PER_PAGE {
             let upper = rows.split_off(ROWS_PER_PAGE / 2);
             rows.shrink_to_fit();
@@ -160,9 +182,8 @@ impl Objects {
         Extent { object, offset: row.offset, len: row.len }
     }
 
-    /// Returns the object's number.
-    fn add(&mut self, Extent { object, len, .. }: Extent) -> u32 {
-        let (number, bytes) = self.in_use.entry(object).or_insert_with(|| {
+    fn add(&mut self, Extent { object, len, .. }: Extent) {
+        let (_, bytes) = self.in_use.entry(object).or_insert_with(|| {
             let number = self.free_numbers.pop().unwrap_or_else(|| {
                 self.by_number.push(object);
                 self.by_number.len() as u32 - 1
@@ -172,7 +193,6 @@ impl Objects {
         });
         // A peer may name an empty extent, which must keep the number in use all the same.
         *bytes += u64::from(len.max(1));
-        *number
     }
 
     fn subtract(&mut self, Extent { object, len, .. }: Extent) {
@@ -218,7 +238,11 @@ mod tests {
                 catalog.remove(range);
                 map.retain(|actor, _| !range.contains(*actor));
             } else {
-                let place = place(random);
+                let mut place = place(random);
+                if let Some(old) = catalog.get(ActorId(first)).filter(|_| random.bool()) {
+                    let kept = old.more.into_iter().take(random.usize(..3));
+                    (place.first, place.more) = (old.first, kept.chain(place.more).collect());
+                }
                 catalog.insert(ActorId(first), place.clone());
                 map.insert(ActorId(first), place);
             }

@@ -142,7 +142,9 @@ impl Image {
     }
 
     fn all_entries(&mut self) -> &mut Rope {
-        self.entries.push(std::mem::take(&mut self.newest_entries).into());
+        if !self.newest_entries.is_empty() {
+            self.entries.push(std::mem::take(&mut self.newest_entries).into());
+        }
         &mut self.entries
     }
 
@@ -152,13 +154,19 @@ impl Image {
         (rest.split_to(byte), rest)
     }
 
+    /// The entries from this byte on.
+    fn entries_from(&mut self, byte: usize) -> Rope {
+        let count = self.entry_bytes().saturating_sub(byte);
+        if count == 0 { Rope::default() } else { self.all_entries().last(count) }
+    }
+
     pub(crate) fn contents(&mut self) -> Option<(Snapshot, Rope)> {
         Some((self.snapshot.clone()?, self.all_entries().clone()))
     }
 
     /// Replaces the snapshot, and the first `covered` bytes of the entries, by a newer snapshot.
     pub(crate) fn rebase(&mut self, snapshot: Snapshot, covered: usize) {
-        let entries = self.entries_cut_at(covered).1;
+        let entries = self.entries_from(covered);
         *self = Self { entries, ..Self::new(snapshot) };
     }
 
@@ -233,7 +241,7 @@ impl Image {
             let Some(last) = kept.more.pop_if(is_small) else { break };
             from -= payload_of(&last);
         }
-        Item { actor, kept: Some(kept), bytes: self.entries_cut_at(from).1, wake }
+        Item { actor, kept: Some(kept), bytes: self.entries_from(from), wake }
     }
 
     /// Notes where the upload went. Returns false if the image has been replaced meanwhile.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 use super::slot::Slot;
+use crate::cache::{prefetch, prefetch_parts};
 use crate::host::rates::Tally;
 use crate::ids::{ActorId, Range};
 
@@ -81,6 +82,13 @@ fn end_skip(order: &mut BTreeMap<ActorId, Skip>, id: &ActorId, slot: &mut Slot) 
 }
 
 impl super::Actors {
+    /// [Fetches](crate::cache) these slots, and then the lists of their images.
+    pub(in crate::host) fn prefetch_images(&self, ids: impl Iterator<Item = ActorId> + Clone) {
+        let slots = ids.filter_map(|id| self.get(id));
+        slots.clone().for_each(prefetch);
+        slots.for_each(|slot| prefetch_parts(&slot.image, 2));
+    }
+
     pub(in crate::host) fn begin_skip(&mut self, id: ActorId, skip: Skip) {
         self.by_id.get_mut(&id).expect("it was just swept").is_skipped = true;
         self.by_id.order.insert(id, skip);

@@ -121,7 +121,9 @@ impl Storage {
         match &mut self.checkpoints.step {
             Step::Idle => {}
             Step::Capturing { left, .. } if !left.is_empty() => {
-                for id in left.split_off(left.len().saturating_sub(at_once)) {
+                let next = left.split_off(left.len().saturating_sub(at_once));
+                actors.prefetch_images(next.iter().copied());
+                for id in next {
                     actors.get_mut(id).into_iter().for_each(|it| self.checkpoints.capture(id, it));
                 }
             }
@@ -130,7 +132,9 @@ impl Storage {
                 self.checkpoints.step = Step::Idle;
             }
             Step::Noting(places) if !places.is_empty() => {
-                for (id, place) in places.split_off(places.len().saturating_sub(at_once)) {
+                let next = places.split_off(places.len().saturating_sub(at_once));
+                actors.prefetch_images(next.iter().map(|(id, _)| *id));
+                for (id, place) in next {
                     self.note_place(parts.actors, id, place);
                     self.sleep_if_crowded_out(parts, id);
                 }
