@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::actor::Setup;
 use crate::api::tuning::actors::{LETTER_WINDOW_BYTES, SMALL_BACKLOG_BYTES};
-use crate::ids::{ActorId, AddressKey, StreamId};
+use crate::ids::{ActorId, AddressKey, Range, StreamId};
 use crate::mail::{Content, Letter, Mail, Originator, Outgoing};
 use crate::time::WallTime;
 
@@ -113,6 +113,12 @@ impl Letters {
 
     pub(in crate::actor) fn has_outlets(&self) -> bool {
         !self.outlets.is_empty()
+    }
+
+    /// The least range with all its receivers.
+    pub(in crate::actor) fn receivers(&self) -> Option<Range> {
+        let (first, last) = self.outlets.first_key_value().zip(self.outlets.last_key_value())?;
+        Some(Range { first: first.0.0, last: last.0.0 })
     }
 
     /// The receivers that have used up their room.
