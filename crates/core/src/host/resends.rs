@@ -41,7 +41,8 @@ impl Resends {
             }
             (Resend::Tick, _) => true,
         };
-        let concerned = self.writing.iter_mut().filter_map(|(id, it)| is_concerned(it).then_some(*id));
+        let concerned =
+            self.writing.iter_mut().filter_map(|(id, it)| is_concerned(it).then_some(*id));
         for id in Vec::from_iter(concerned) {
             self.resend(parts, id, reason);
         }

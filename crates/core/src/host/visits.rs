@@ -27,7 +27,7 @@ pub(super) fn may_run(cx: &Context, log: &Journal) -> bool {
 
 impl Host {
     /// Hands out as many visits as the workers have room for.
-    pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Journal) {
+    pub(super) fn dispatch(&mut self, cx: &mut Context, log: &mut Journal) {
         let may_run = may_run(cx, log);
         if may_run {
             self.actors.unblock(Obstacle::Log, Range::ALL);
@@ -35,8 +35,10 @@ impl Host {
         if self.outflow.release(log.committed()) {
             self.actors.unblock(Obstacle::Outflow, Range::ALL);
         }
-        self.scheduler
-            .queue_ready(&mut self.actors, cx.now.instant, |id| self.moves.arrival(id).is_some());
+        let is_arriving = |id| self.moves.arrival(id).is_some();
+        if self.scheduler.queue_ready(cx, (&mut self.actors, &self.shards), is_arriving) {
+            log.hurry();
+        }
         for lane in Lane::ALL {
             while log.has_room()
                 && let Some((id, class)) = self.scheduler.next(cx, &self.actors, lane)
@@ -205,6 +207,9 @@ impl Host {
             self.newcomers.add_actor(cx, id);
         }
         cx.meter.mail += u64::from(report.turns);
+        if report.turns > 0 {
+            self.scheduler.note_turns(cx);
+        }
         self.rates.charge(cx, &mut report);
         for holder in report.retained.iter().flat_map(|it| &it.holders_behind) {
             self.echoes.want(cx, *holder);

@@ -71,6 +71,12 @@ pub(crate) const BACKGROUND_VISITS: usize = 16;
 /// millisecond lasts a hundred times as long. Without savings, one long visit would cost a quiet
 /// actor's players half a second.
 pub(crate) const SAVINGS: Duration = SLICE.saturating_mul(32);
+/// With a commit interval of at least this, small visits wait for the log's next batch.
+pub(crate) const LEAST_INTERVAL_TO_GATHER: Duration = ms(4);
+/// They begin sooner once they would take one part in this many of the interval.
+pub(crate) const GATHERED_PART: u32 = 16;
+/// A visit with more messages than this isn't small.
+pub(crate) const GATHERED_MAIL: usize = 4;
 /// The least cost that is assumed for a visit.
 pub(crate) const SHORTEST_VISIT: Duration = us(5);
 /// Beyond this, a shard's queue takes only mail that nobody would send again.

@@ -119,6 +119,7 @@ impl Actors {
             self.blocked.remove(&(obstacle, id));
             self.memory.unborn -= usize::from(matches!(obstacle, Obstacle::Birth(_)));
         }
+        slot.is_gathered = false;
         match state {
             State::Ready => self.newly_ready.push(id),
             State::Blocked(obstacle) => {
@@ -138,6 +139,9 @@ impl Actors {
         }
         if slot.state.heeds_work() {
             self.enter(id, State::Ready);
+        } else if slot.is_gathered {
+            // Its new work may not wait.
+            self.newly_ready.push(id);
         }
     }
 
@@ -168,9 +172,10 @@ impl Actors {
     }
 
     /// Calls `queue` for each actor that has become ready since the last call.
-    pub(super) fn take_ready(&mut self, mut queue: impl FnMut(ActorId, &Slot)) {
+    pub(super) fn take_ready(&mut self, mut queue: impl FnMut(ActorId, &mut Slot)) {
         for id in self.newly_ready.drain(..) {
-            self.by_id.get(&id).into_iter().for_each(|slot| queue(id, slot));
+            let ready = self.by_id.get_mut(&id).filter(|slot| slot.state == State::Ready);
+            ready.into_iter().for_each(|slot| queue(id, slot));
         }
     }
 

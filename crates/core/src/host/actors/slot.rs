@@ -35,6 +35,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) chores: Chores,
     /// Whether a client or a move waits for it. If not, its visits are background work.
     pub(in crate::host) is_urgent: bool,
+    /// Whether it is ready, and waits for the log's next batch before it joins a lane.
+    pub(in crate::host) is_gathered: bool,
     /// Whether a call has made it. If that doesn't create the actor, the first join counts as for a new one.
     pub(in crate::host) is_made_by_a_call: bool,
     /// Whether one of its effects was not started, because of a quarantine.
@@ -113,6 +115,7 @@ impl Slot {
             followed: Rope::default(),
             chores: Chores::default(),
             is_urgent: false,
+            is_gathered: false,
             is_made_by_a_call: false,
             holds_back_effects: false,
             awaits_holders_until: Instant::default(),

@@ -1,6 +1,7 @@
 //! The owner of the workers' time: which ready actor is visited next, in which lane, and the visits
 //! under way.
 
+mod gathering;
 mod lanes;
 
 use std::collections::BTreeSet;
@@ -8,10 +9,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::gathering::{Gathering, only_commits};
 pub(super) use self::lanes::Class;
 use self::lanes::{LaneQueue, Next, Place};
 use super::actors::{Actors, Slot, State, Usage};
 use super::parts::Parts;
+use super::shard::{Shard, Shards};
 use crate::actor::{Actor, Visit};
 use crate::api::tuning::log::UNCOMMITTED_BYTES;
 use crate::api::tuning::turns::{
@@ -27,6 +30,7 @@ use crate::time::Instant;
 #[derive(Default)]
 pub(super) struct Scheduler {
     lanes: [LaneQueue; Lane::ALL.len()],
+    gathering: Gathering,
     running: FxHashMap<JobId, Running>,
     /// The actors that have postponed messages.
     postponed: BTreeSet<ActorId>,
@@ -46,14 +50,17 @@ pub(super) struct Running {
 }
 
 impl Scheduler {
-    /// Puts the actors that have become ready into their lanes.
+    /// Puts the actors that have become ready into their lanes. Returns whether the log is to cut a batch
+    /// for their turns at once, since they have waited for that.
     pub(super) fn queue_ready(
         &mut self,
-        actors: &mut Actors,
-        now: Instant,
+        cx: &mut Context,
+        (actors, shards): (&mut Actors, &Shards),
         is_arriving: impl Fn(ActorId) -> bool,
-    ) {
-        actors.take_ready(|id, slot| {
+    ) -> bool {
+        let (Self { lanes, gathering, .. }, now) = (self, cx.now.instant);
+        let mut queue = |id, slot: &mut Slot| {
+            slot.is_gathered = false;
             slot.actor.as_deref().into_iter().for_each(prefetch);
             let class = if is_arriving(id) {
                 Class::Move
@@ -64,8 +71,31 @@ impl Scheduler {
             };
             let lane = lane_for(slot) as usize;
             let usage = (slot.usage.last_cpu_time, slot.usage.virtual_ends[lane]);
-            self.lanes[lane].push((id, class), usage, now);
+            lanes[lane].push((id, class), usage, now);
+        };
+        actors.take_ready(|id, slot| {
+            let may_wait = gathering.is_on(cx)
+                && only_commits(slot)
+                && shards.get(id).is_some_and(Shard::is_idle)
+                && lane_for(slot) == Lane::Quick;
+            if !may_wait {
+                queue(id, slot);
+            } else if !std::mem::replace(&mut slot.is_gathered, true) {
+                gathering.add(cx, id, slot);
+            }
         });
+        let is_cut_due = gathering.is_cut_due(cx);
+        let Some(due) = gathering.take_due(cx) else { return false };
+        due.iter().filter_map(|id| actors.get(*id)).for_each(prefetch);
+        for id in due {
+            actors.get_mut(id).into_iter().filter(|it| it.is_gathered).for_each(|it| queue(id, it));
+        }
+        is_cut_due
+    }
+
+    /// Notes that a visit has run turns, for which the log will cut a batch.
+    pub(super) fn note_turns(&mut self, cx: &Context) {
+        self.gathering.note_turns(cx);
     }
 
     /// The ready actor that is next in `lane`, if the workers have room for it.
@@ -200,7 +230,7 @@ impl Scheduler {
 
     /// The actors that are in a lane or on a worker.
     pub(super) fn waiting(&self) -> impl Iterator<Item = ActorId> {
-        let ready = self.lanes.iter().flat_map(LaneQueue::waiting);
+        let ready = self.lanes.iter().flat_map(LaneQueue::waiting).chain(self.gathering.waiting());
         ready.chain(self.running.values().map(|running| running.actor))
     }
 }
