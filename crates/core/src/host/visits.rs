@@ -96,6 +96,7 @@ impl Host {
         let slot = self.actors.enter(id, State::Visited);
         slot.audience = Default::default();
         slot.usage.senders = slot.waiting_senders();
+        slot.chores.snapshot |= shard.is_some() && slot.gains_by_a_snapshot();
         let mut visit = Box::new(Visit {
             setup: Some(self.setup.clone()),
             now: cx.now,

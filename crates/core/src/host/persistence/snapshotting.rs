@@ -42,7 +42,7 @@ impl Storage {
                 JobResult::Snapshot(Box::new(Written { actor: id, runtime, covered, state }))
             }));
         } else if slot.actor.as_ref().is_some_and(|it| it.halt().is_none()) {
-            slot.chores.snapshot |= is_due_a_snapshot(slot);
+            slot.chores.snapshot |= slot.has_too_many_entries();
         }
     }
 
@@ -85,8 +85,17 @@ impl Storage {
     }
 }
 
-fn is_due_a_snapshot(Slot { image, snapshot_job, .. }: &Slot) -> bool {
-    let most_bytes = (2 * image.snapshot_bytes()).clamp(LEAST_ENTRY_BYTES, MOST_ENTRY_BYTES);
-    (image.entry_bytes() > most_bytes || image.has_outgrown_its_place())
-        && !matches!(snapshot_job, SnapshotJob::Running(_))
+impl Slot {
+    /// Whether a snapshot would make its uploads cheaper. That can wait for a visit which it has anyway.
+    pub(in crate::host) fn gains_by_a_snapshot(&self) -> bool {
+        self.image.has_outgrown_its_place()
+            && self.actor.as_ref().is_none_or(|it| it.halt().is_none())
+    }
+
+    fn has_too_many_entries(&self) -> bool {
+        let most_bytes =
+            (2 * self.image.snapshot_bytes()).clamp(LEAST_ENTRY_BYTES, MOST_ENTRY_BYTES);
+        self.image.entry_bytes() > most_bytes
+            && !matches!(self.snapshot_job, SnapshotJob::Running(_))
+    }
 }
