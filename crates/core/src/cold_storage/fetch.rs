@@ -117,6 +117,11 @@ impl Fetcher {
 
     /// Has no more than `most` requests under way for those that are waited for. Returns how many it has.
     pub(crate) fn advance_upto(&mut self, cx: &mut Context, most: usize) -> usize {
+        if self.gathering.is_empty() && self.getting.is_empty() && self.unreadable.is_empty() {
+            (self.is_behind, self.is_starved) = Default::default();
+            self.unasked.clear();
+            return 0;
+        }
         self.take_replies(cx);
         // Each call of `ask` sorts all that waits, so a long queue waits for many free requests.
         let is_short = self.getting.len() + self.unasked.len() <= most;

@@ -89,6 +89,10 @@ impl Unreadable {
         readable
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(super) fn is_at_fault(&self, object: ObjectId) -> bool {
         self.0.get(&object).is_some_and(|it| it.is_at_fault)
     }

@@ -5,16 +5,18 @@
 //! While it has too many sessions, its joins are refused, and while its quotas come to too much, its timers
 //! and effects are.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::actor::{Actor, Report, Restrained, Used};
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::operator::Notice;
 use crate::api::tuning::credit::{GATEWAYS_PER_PLAYER, QUOTAS_PER_NODE_BYTES, QUOTAS_TO_OVERSPEND};
+use crate::api::tuning::usage::PLAYERS_PER_SUM;
 use crate::context::Context;
 
 #[derive(Default)]
@@ -26,8 +28,8 @@ pub(super) struct Rates {
     /// What timers deliver at the actors that are one player's alone.
     solo: Buckets,
     /// The open sessions that this sweep has found so far, and the weight of the quotas.
-    sessions: FxHashMap<SubjectId, usize>,
-    quotas: FxHashMap<SubjectId, usize>,
+    sessions: Vec<(SubjectId, usize)>,
+    quotas: Vec<(SubjectId, usize)>,
     /// Visits share it.
     pub(super) restrained: Arc<Restrained>,
 }
@@ -86,11 +88,11 @@ impl Rates {
     }
 
     pub(super) fn count_sessions(&mut self, players: impl Iterator<Item = SubjectId>) {
-        players.for_each(|it| *self.sessions.entry(it).or_default() += 1);
+        self.sessions.extend(players.map(|it| (it, 1)));
     }
 
     pub(super) fn count_quotas(&mut self, quotas: impl Iterator<Item = (SubjectId, usize)>) {
-        quotas.for_each(|(player, bytes)| *self.quotas.entry(player).or_default() += bytes);
+        self.quotas.extend(quotas);
     }
 
     pub(super) fn count(&mut self, Tally { sessions, quotas }: &Tally) {
@@ -101,10 +103,6 @@ impl Rates {
     /// Counting with each join and close would be exact. This is a sweep late, in which the rate of
     /// joins bounds what a player can add, and it needs nothing of a move.
     pub(super) fn begin_sweep(&mut self, most_sessions: usize) {
-        let those_with = |sums: &mut FxHashMap<SubjectId, usize>, least| {
-            sums.shrink_to(2 * sums.len());
-            sums.drain().filter(|(_, sum)| *sum >= least).map(|(player, _)| player).collect()
-        };
         let restrained = Arc::make_mut(&mut self.restrained);
         restrained.crowding = those_with(&mut self.sessions, most_sessions);
         restrained.overspent = those_with(&mut self.quotas, QUOTAS_PER_NODE_BYTES);
@@ -121,6 +119,21 @@ impl Rates {
             Arc::make_mut(&mut self.restrained).slowed.retain(is_in_debt);
         }
     }
+}
+
+/// Takes the counts, and returns the players whose sums are `least` or more. Those are very few, so it first
+/// adds up groups of players, in a table that fits into the processor's cache.
+fn those_with(counts: &mut Vec<(SubjectId, usize)>, least: usize) -> FxHashSet<SubjectId> {
+    let mut groups = vec![0; counts.len() / PLAYERS_PER_SUM + 1];
+    let len = groups.len() as u64;
+    let group_of = |player| (FxBuildHasher.hash_one(player) % len) as usize;
+    counts.iter().for_each(|&(player, count)| groups[group_of(player)] += count);
+    counts.shrink_to(2 * counts.len());
+    let mut sums = FxHashMap::<_, usize>::default();
+    for (player, count) in counts.drain(..).filter(|it| groups[group_of(it.0)] >= least) {
+        *sums.entry(player).or_default() += count;
+    }
+    sums.into_iter().filter(|(_, sum)| *sum >= least).map(|(player, _)| player).collect()
 }
 
 /// Those of messages, of their bytes, and of their answers' bytes.

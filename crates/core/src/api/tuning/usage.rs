@@ -37,3 +37,5 @@ pub const TIME_BOUNDS_US: [u64; 16] = [
     10, 50, 250, 1_000, 2_000, 4_000, 8_000, 16_000, 32_000, 64_000, 125_000, 250_000, 500_000,
     1_000_000, 2_500_000, 10_000_000,
 ];
+/// To find the players with too many sessions, a sweep first adds those of about this many players together.
+pub(crate) const PLAYERS_PER_SUM: usize = 32;

@@ -161,6 +161,9 @@ impl Actors {
 
     /// Has the scheduler look again at those in `range` that `obstacle` held. Returns whether it held any.
     pub(super) fn unblock(&mut self, obstacle: Obstacle, range: Range) -> bool {
+        if self.blocked.is_empty() {
+            return false;
+        }
         let held = self.blocked.range((obstacle, range.first)..=(obstacle, range.last));
         let mut held: Vec<_> = held.map(|(_, id)| *id).collect();
         if obstacle == Obstacle::Outflow {
