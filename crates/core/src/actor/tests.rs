@@ -781,3 +781,34 @@ fn a_digest_matches_only_a_session_whose_gateway_has_missed_nothing() {
     letter_of(node, Input::Away(session), Vec::new());
     assert!(!node.actor.attach_in_place(&node.setup, gateway, &current));
 }
+
+#[test]
+fn calm_sweeps_that_are_added_late_age_an_actor_as_they_would_have_one_by_one() {
+    use super::clients::session::Holder;
+    use crate::ids::{NodeId, SessionId};
+    use crate::mail::{Attempt, Epoch};
+
+    let joined = || {
+        let (mut node, session) = (Node::new(), SessionId::of("ann", "phone"));
+        (node.setup.sweep_ms, node.setup.sweeps_to_expire) = (5000, 24);
+        node.actor.runtime.take_over(&node.setup);
+        let holder = Holder { node: NodeId(2), epoch: Epoch { connection: 1, hops: 0 } };
+        let ((client, key), attempt) =
+            (Default::default(), Attempt { connection: 1, time: WallTime(0) });
+        let message = Message { name: "m".into(), body: Bytes::new() };
+        let tell = Output::Tell { to: "text/2".parse().unwrap(), message };
+        letter_of(&mut node, Input::Join { session, client, key, holder, attempt }, vec![tell]);
+        node
+    };
+    let sweep = |Node { actor, setup, .. }: &mut Node| {
+        let (time, mut out) = (WallTime(0), Vec::new());
+        actor.age(setup, super::Ageing { time, steady_time: time, is_idle: false }, &mut out);
+        out.len() + actor.waiting()
+    };
+    let (skipped, swept) = (&mut joined(), &mut joined());
+    let calm = skipped.actor.calm_sweeps(&skipped.setup);
+    skipped.actor.add_calm_sweeps(calm as u8, skipped.setup.sweep_ms);
+    assert_eq!((calm, (0..calm).map(|_| sweep(swept)).sum()), (12, 0));
+    assert_eq!(skipped.actor.runtime.encode(), swept.actor.runtime.encode());
+    assert_eq!([sweep(skipped), sweep(swept)], [1; 2], "the next one asks for the silent client");
+}

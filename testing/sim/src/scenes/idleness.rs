@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::stage::{SAVED, Seat, tell_with};
 use crate::Plan;
-use crate::agenda::{Micros, SECOND};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::Deed;
 use crate::world::World;
@@ -77,6 +77,32 @@ fn the_confirmation_of_a_letter_costs_no_visit() {
         world.cost_of(SECOND, |world| world.ask(seats[0], tell()))?;
         let (jobs, _) = world.cost_of(SECOND, |world| world.ask(seats[0], tell()))?;
         ensure!(jobs == 2, Progress, "two turns took {jobs} jobs");
+        Ok(())
+    });
+}
+
+#[test]
+fn small_turns_run_together_before_a_distant_commit_and_do_not_miss_it() {
+    const INTERVAL: Micros = 50 * MILLISECOND;
+    let with_a_long_interval = |plan: &mut Plan| {
+        with_many_actors(plan);
+        plan.config.commit_interval = Duration::from_micros(INTERVAL);
+        plan.config.commit_halvings = 0;
+    };
+    tell_with(with_a_long_interval, |world| {
+        [SAVED, 3].into_iter().try_for_each(|actor| world.place(actor, 0))?;
+        let seats = world.fill([SAVED, 3].into_iter())?;
+        (0..3).try_for_each(|_| world.ask(seats[0], Deed::Nothing))?;
+        let (began, turns) = (world.now(), world.history().count_turns(|_| true));
+        for &seat in &seats {
+            world.send_from(seat, Deed::Nothing)?;
+            world.run_for(INTERVAL / 5)?;
+        }
+        let early = world.history().count_turns(|_| true) - turns;
+        ensure!(early == 0, Progress, "{early} turns ran alone");
+        world.until("the answers", |world| seats.iter().all(|it| world.is_answered(*it)))?;
+        let took = world.now() - began;
+        ensure!(took < INTERVAL * 3 / 2, Progress, "the answers took {took} µs");
         Ok(())
     });
 }
