@@ -19,6 +19,7 @@ use crate::api::work::{Caller, JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::mail::Outgoing;
+use crate::time::Instant;
 
 /// Whether the node may run turns.
 pub(super) fn may_run(cx: &Context, log: &Journal) -> bool {
@@ -27,7 +28,7 @@ pub(super) fn may_run(cx: &Context, log: &Journal) -> bool {
 
 impl Host {
     /// Hands out as many visits as the workers have room for.
-    pub(super) fn dispatch(&mut self, cx: &mut Context, log: &mut Journal) {
+    pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Journal) {
         let may_run = may_run(cx, log);
         if may_run {
             self.actors.unblock(Obstacle::Log, Range::ALL);
@@ -36,9 +37,7 @@ impl Host {
             self.actors.unblock(Obstacle::Outflow, Range::ALL);
         }
         let is_arriving = |id| self.moves.arrival(id).is_some();
-        if self.scheduler.queue_ready(cx, (&mut self.actors, &self.shards), is_arriving) {
-            log.hurry();
-        }
+        self.scheduler.queue_ready(cx, (&mut self.actors, &self.shards), is_arriving);
         for lane in Lane::ALL {
             while log.has_room()
                 && let Some((id, class)) = self.scheduler.next(cx, &self.actors, lane)
@@ -208,9 +207,6 @@ impl Host {
             self.newcomers.add_actor(cx, id);
         }
         cx.meter.mail += u64::from(report.turns);
-        if report.turns > 0 {
-            self.scheduler.note_turns(cx);
-        }
         self.rates.charge(cx, &mut report);
         for holder in report.retained.iter().flat_map(|it| &it.holders_behind) {
             self.echoes.want(cx, *holder);
@@ -224,6 +220,13 @@ impl Host {
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");
         slot.usage.note_visit(&report, lane, self.shards.is_closing(id));
+        let cut = std::mem::replace(&mut slot.waited_for_cut, Instant::NEVER);
+        if report.turns > 0 {
+            self.scheduler.note_turns(cx);
+            if cx.is_past(cut) {
+                log.hurry();
+            }
+        }
         if slot.unsaved.is_some() {
             cx.note_real_time();
         }

@@ -87,12 +87,13 @@ fn small_turns_run_together_before_a_distant_commit_and_do_not_miss_it() {
     let with_a_long_interval = |plan: &mut Plan| {
         with_many_actors(plan);
         plan.config.commit_interval = Duration::from_micros(INTERVAL);
-        plan.config.commit_halvings = 0;
+        (plan.config.commit_halvings, plan.turn_time) = (0, Some(20));
     };
     tell_with(with_a_long_interval, |world| {
         [SAVED, 3].into_iter().try_for_each(|actor| world.place(actor, 0))?;
         let seats = world.fill([SAVED, 3].into_iter())?;
         (0..3).try_for_each(|_| world.ask(seats[0], Deed::Nothing))?;
+        world.run_for(INTERVAL / 10)?;
         let (began, turns) = (world.now(), world.history().count_turns(|_| true));
         for &seat in &seats {
             world.send_from(seat, Deed::Nothing)?;

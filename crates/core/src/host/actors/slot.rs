@@ -37,6 +37,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) is_urgent: bool,
     /// Whether it is ready, and waits for the log's next batch before it joins a lane.
     pub(in crate::host) is_gathered: bool,
+    /// When that batch is cut, until its visit is back. It is never if the visit didn't wait.
+    pub(in crate::host) waited_for_cut: Instant,
     /// Whether a call has made it. If that doesn't create the actor, the first join counts as for a new one.
     pub(in crate::host) is_made_by_a_call: bool,
     /// Whether one of its effects was not started, because of a quarantine.
@@ -116,6 +118,7 @@ impl Slot {
             chores: Chores::default(),
             is_urgent: false,
             is_gathered: false,
+            waited_for_cut: Instant::NEVER,
             is_made_by_a_call: false,
             holds_back_effects: false,
             awaits_holders_until: Instant::default(),

@@ -2,6 +2,7 @@
 //!
 //! What their turns do can't leave before that anyway. One or two visits in each pass would each find the code and the
 //! data out of the processor's cache, where many together share the code and overlap their waits for the data.
+//! A visit that has waited so and comes back after the cut has the log cut another batch, so it loses no interval.
 
 use std::time::Duration;
 
@@ -36,23 +37,20 @@ impl Gathering {
         self.is_steady_until = cx.after(cx.beat().interval * QUIET_INTERVALS);
     }
 
-    pub(super) fn add(&mut self, cx: &Context, id: ActorId, slot: &Slot) {
+    pub(super) fn add(&mut self, cx: &Context, id: ActorId, slot: &mut Slot) {
         if self.actors.is_empty() {
             self.cut = cx.after(cx.now.wall.until_multiple_of(cx.beat().interval));
         }
         self.actors.push(id);
+        slot.waited_for_cut = self.cut;
         self.cost += slot.usage.last_cpu_time;
-    }
-
-    pub(super) fn is_cut_due(&self, cx: &Context) -> bool {
-        !self.actors.is_empty() && cx.is_past(self.cut)
     }
 
     /// Gives all up at the cut, or sooner if they would hold the cut up.
     pub(super) fn take_due(&mut self, cx: &mut Context) -> Option<Vec<ActorId>> {
         if self.actors.is_empty() {
             None
-        } else if self.is_cut_due(cx) || self.cost > cx.beat().interval / GATHERED_PART {
+        } else if cx.is_past(self.cut) || self.cost > cx.beat().interval / GATHERED_PART {
             self.cost = Duration::ZERO;
             Some(self.actors.split_off(0))
         } else {

@@ -50,14 +50,13 @@ pub(super) struct Running {
 }
 
 impl Scheduler {
-    /// Puts the actors that have become ready into their lanes. Returns whether the log is to cut a batch
-    /// for their turns at once, since they have waited for that.
+    /// Puts the actors that have become ready into their lanes, or gathers them for the next batch of the log.
     pub(super) fn queue_ready(
         &mut self,
         cx: &mut Context,
         (actors, shards): (&mut Actors, &Shards),
         is_arriving: impl Fn(ActorId) -> bool,
-    ) -> bool {
+    ) {
         let (Self { lanes, gathering, .. }, now) = (self, cx.now.instant);
         let mut queue = |id, slot: &mut Slot| {
             slot.is_gathered = false;
@@ -84,13 +83,11 @@ impl Scheduler {
                 gathering.add(cx, id, slot);
             }
         });
-        let is_cut_due = gathering.is_cut_due(cx);
-        let Some(due) = gathering.take_due(cx) else { return false };
+        let Some(due) = gathering.take_due(cx) else { return };
         due.iter().filter_map(|id| actors.get(*id)).for_each(prefetch);
         for id in due {
             actors.get_mut(id).into_iter().filter(|it| it.is_gathered).for_each(|it| queue(id, it));
         }
-        is_cut_due
     }
 
     /// Notes that a visit has run turns, for which the log will cut a batch.
