@@ -43,7 +43,10 @@ namespace Decant
         /// <summary>Silence before a ping, while something is unacknowledged or unanswered.</summary>
         public TimeSpan Busy { get; set; } = TimeSpan.FromMilliseconds(700);
 
-        /// <summary>Silence before a ping otherwise. A client that only listens notices a dead door this late.</summary>
+        /// <summary>
+        /// The same otherwise. A client that only listens dials another door after this and <see cref="Patience"/>.
+        /// Once it has pinged, the door's heartbeats take the place of its pings.
+        /// </summary>
         public TimeSpan Idle { get; set; } = TimeSpan.FromSeconds(2);
 
         /// <summary>Silence after a ping before another connection is dialled beside it. It can double.</summary>

@@ -50,7 +50,7 @@ function fieldsOf(frame: ClientFrame): Field[] {
     case "trace":
       return [0x20, frame.channel, frame.parent];
     case "ping":
-      return [0x08];
+      return frame.heartbeat ? [0x18, frame.heartbeat] : [0x08];
     case "renew":
       return [0x09, frame.token];
     case "finish":
@@ -162,6 +162,8 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "handover", doors: input.texts(), pass: input.text() };
     case 0x8a:
       return { type: "pong" };
+    case 0x9e:
+      return { type: "heartbeat" };
     case 0x8b:
       return { type: "error", ...input.failure() };
     case 0x8c:

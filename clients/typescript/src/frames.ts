@@ -77,7 +77,7 @@ export type ClientFrame =
   | { type: "queued"; channel: number; upto: number }
   | { type: "trace"; channel: number; parent: string }
   | { type: "watch" | "seen"; channel: number; version: number }
-  | { type: "ping" }
+  | { type: "ping"; heartbeat?: number }
   | { type: "probe"; node: string }
   | { type: "renew" | "recall"; token: string };
 
@@ -110,6 +110,7 @@ export type DoorFrame =
   | { type: "moved"; node: string }
   | { type: "handover"; doors: string[]; pass?: string }
   | { type: "pong" }
+  | { type: "heartbeat" }
   | { type: "gone" }
   | { type: "alive" }
   | { type: "flowing" }

@@ -152,7 +152,7 @@ test("no timer is set from another, which a background tab would run once a minu
     }, ms);
   });
   using door = await start({}, { timing: { idleMs: 1 } });
-  while (!door.sent.some(([tag]) => tag === 0x08)) await nextTask();
+  while (!door.sent.some(([tag]) => tag === 0x18)) await nextTask();
   assert.deepEqual(new Set(setFromTimer), new Set([false]));
 });
 

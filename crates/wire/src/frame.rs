@@ -74,8 +74,9 @@ pub enum ClientFrame {
     Finish { channel: Channel, received: u64 },
     /// The channel's next `Send` belongs to this trace.
     Trace { channel: Channel, parent: TraceContext },
-    /// Asks for a `Pong`.
-    Ping,
+    /// Asks for a `Pong`. Unless `heartbeat` is 0, it also asks for a `Heartbeat` whenever the door has sent
+    /// nothing for so many milliseconds.
+    Ping { heartbeat: u32 },
     /// Replaces the connection's token by a newer one of the same subject. `Renewed` or
     /// `RenewFailed` answers it.
     Renew { token: String },
@@ -123,6 +124,8 @@ pub enum DoorFrame {
     Handover { doors: Vec<String>, pass: Option<String> },
     /// Answers `Ping` or `Probe`, on whichever connection that came.
     Pong,
+    /// The way to the client works, which says nothing of the way back.
+    Heartbeat,
     /// The connection is about to be closed.
     Error { why: Failure },
     /// The token of the last `Renew` now applies.

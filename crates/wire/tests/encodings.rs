@@ -374,7 +374,8 @@ fn every_message_of_a_library_is_small_and_pieces_make_their_frame() {
     let large =
         ClientFrame::Send { channel: Channel(0), seq: None, received: 0, ask: false, message };
     let mut messages = Vec::new();
-    for frame in [&ClientFrame::Ping, &large, &ClientFrame::Ping] {
+    for frame in [&ClientFrame::Ping { heartbeat: 0 }, &large, &ClientFrame::Ping { heartbeat: 0 }]
+    {
         binary::queue_client(frame, &mut messages);
     }
     assert_eq!(Vec::from_iter(messages.iter().map(Vec::len)), [1, 4000, 4000, 2021]);

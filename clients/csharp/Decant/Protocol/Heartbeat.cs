@@ -4,7 +4,11 @@ namespace Decant.Protocol
 {
     internal enum Verdict { Wait, Ping, Silent }
 
-    /// <summary>Tells a silent connection from a quiet one, from a slow one, and from a stall of the game itself.</summary>
+    /// <summary>
+    /// Tells a silent connection from a quiet one, from a slow one, and from a stall of the game itself. A ping asks the
+    /// door for heartbeats, which cost less than further pings. While they come, an idle client pings later and has less
+    /// patience after that, so it gives a silent connection the same time in all.
+    /// </summary>
     internal sealed class Heartbeat
     {
         /// <summary>A check that comes later than this shows that we were stalled, not the door.</summary>
@@ -28,6 +32,8 @@ namespace Decant.Protocol
         public double BehindUntil;
         /// <summary>A second ping would only wait behind the first.</summary>
         public bool AwaitsPong;
+        /// <summary>Whether the door sends heartbeats.</summary>
+        public bool HasHeartbeats;
 
         readonly Timing timing;
         double quietSince;
@@ -43,7 +49,14 @@ namespace Decant.Protocol
 
         public double Deadline => pingedAt != null
             ? due
-            : Math.Max(BehindUntil, quietSince + (expecting ? timing.Busy : timing.Idle).TotalMilliseconds);
+            : Math.Max(BehindUntil, quietSince + (expecting ? timing.Busy : timing.Idle).TotalMilliseconds + PingDelayMs);
+
+        /// <summary>The silence after which the door is to send a heartbeat.</summary>
+        public long IntervalMs =>
+            (long)Math.Min(timing.Idle.TotalMilliseconds + timing.Patience.TotalMilliseconds / 3, uint.MaxValue);
+
+        /// <summary>How much later the ping goes out, because a heartbeat should come before it.</summary>
+        double PingDelayMs => HasHeartbeats && !expecting ? timing.Patience.TotalMilliseconds / 2 : 0;
 
         /// <summary>When the ping was due that a silent connection hasn't answered, or else null.</summary>
         public double? SilentSince => due == Session.Never ? pingedAt : null;
@@ -55,8 +68,18 @@ namespace Decant.Protocol
         public void Restart(double now)
         {
             quietSince = quickSince = BehindUntil = now;
-            expecting = AwaitsPong = false;
+            expecting = AwaitsPong = HasHeartbeats = false;
             pingedAt = null;
+        }
+
+        /// <summary>
+        /// Returns whether this heartbeat ends a silence. It doesn't show that the door hears the client, so it stands for
+        /// no frame that the door owes.
+        /// </summary>
+        public bool HearHeartbeat()
+        {
+            HasHeartbeats = true;
+            return !expecting && !AwaitsPong;
         }
 
         public void Hear(double now)
@@ -89,7 +112,8 @@ namespace Decant.Protocol
             if (pingedAt == null)
             {
                 pingedAt = now;
-                due = now + patienceMs;
+                due = now + patienceMs - PingDelayMs;
+                HasHeartbeats = false;
                 extensions = 0;
                 if (AwaitsPong) return Verdict.Wait;
                 AwaitsPong = true;

@@ -26,6 +26,7 @@ namespace Decant.Protocol
 
         void HandleOnConnection(double now, DoorFrame frame)
         {
+            if (frame is DoorFrame.Heartbeat && !heartbeat.HearHeartbeat()) return;
             if (now >= current.AskedAt + HandoverMs)
             {
                 current.AskedAt = Never;
@@ -39,7 +40,8 @@ namespace Decant.Protocol
             if (now >= current.OpenedAt + timing.Patience.TotalMilliseconds * (3 << silences)) silences = 0;
             // This needs no timer, since a connection that works answers pings.
             if (tokens.TakeRetry(now)) SendToken();
-            if (frame is DoorFrame.Piece) return;
+            if (frame is DoorFrame.Piece || frame is DoorFrame.Heartbeat) return;
+            if (frame is DoorFrame.Moved || frame is DoorFrame.Behind) heartbeat.HasHeartbeats = false;
             if (frame is DoorFrame.Moved moved) current.Node = moved.Node;
             NoteNewsOfTokens(now, frame);
             if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);

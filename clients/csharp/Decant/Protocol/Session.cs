@@ -170,7 +170,7 @@ namespace Decant.Protocol
             {
                 if (ackAt <= now) channels.AcknowledgeAll().ForEach(Write);
                 var verdict = heartbeat.Check(now, WaitBeforeDialMs(now));
-                if (verdict == Verdict.Ping) Write(new ClientFrame.Ping());
+                if (verdict == Verdict.Ping) Write(new ClientFrame.Ping { Heartbeat = heartbeat.IntervalMs });
                 if (verdict == Verdict.Silent) dialer.Start(now);
             }
             if (overlapUntil <= now) EndOverlap();

@@ -135,7 +135,13 @@ namespace Decant.Wire
 
         public sealed class Ping : ClientFrame
         {
-            public override void WriteTo(FrameWriter output) => output.Byte(0x08);
+            public long Heartbeat;
+
+            public override void WriteTo(FrameWriter output)
+            {
+                if (Heartbeat == 0) output.Byte(0x08);
+                else output.Byte(0x18).Number(Heartbeat);
+            }
         }
 
         public sealed class Renew : ClientFrame

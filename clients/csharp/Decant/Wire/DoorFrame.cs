@@ -134,6 +134,8 @@ namespace Decant.Wire
             public byte[] Bytes;
         }
 
+        public sealed class Heartbeat : DoorFrame { }
+
         public sealed class Behind : DoorFrame
         {
             public long Seconds;

@@ -71,6 +71,8 @@ namespace Decant.Wire
                     return new DoorFrame.Gone();
                 case 0x91:
                     return new DoorFrame.Alive();
+                case 0x9e:
+                    return new DoorFrame.Heartbeat();
                 case 0x92:
                     return new DoorFrame.Behind { Seconds = Small() };
                 case 0x93:

@@ -6,7 +6,10 @@ import type { Delivery, Failure, TokenNews } from "../frames.js";
 export interface Timing {
   /** Silence before a ping, while something is unacknowledged or unanswered. */
   busyMs: number;
-  /** Silence before a ping otherwise. A client that only listens notices a dead door this late. */
+  /**
+   * The same otherwise. A client that only listens dials another door after this and `patienceMs`.
+   * Once it has pinged, the door's heartbeats take the place of its pings.
+   */
   idleMs: number;
   /** Silence after a ping before another connection is dialled beside it. It can double. */
   patienceMs: number;

@@ -1,4 +1,7 @@
 // Telling a silent connection from a quiet one, from a slow one, and from a stall of our own process.
+//
+// A ping asks the door for heartbeats, which cost less than further pings. While they come, an idle
+// client pings later and has less patience after that, so a silent connection gets the same time.
 
 import type { Timing } from "./api.js";
 
@@ -31,6 +34,8 @@ export class Heartbeat {
   behindUntil = 0;
   /** A second ping would only wait behind the first. */
   awaitsPong = false;
+  /** Whether the door sends heartbeats. */
+  hasHeartbeats = false;
   /** Set until something is heard. It is never `due` again once the connection is silent. */
   #ping: { at: number; due: number; extensions: number } | undefined;
   /** The longest recent wait after a ping. */
@@ -41,7 +46,26 @@ export class Heartbeat {
 
   get deadline(): number {
     const quiet = this.#expecting ? this.timing.busyMs : this.timing.idleMs;
-    return this.#ping?.due ?? Math.max(this.behindUntil, this.#since + quiet);
+    return this.#ping?.due ?? Math.max(this.behindUntil, this.#since + quiet + this.#pingDelayMs);
+  }
+
+  /** The silence after which the door is to send a heartbeat. */
+  get intervalMs(): number {
+    return Math.min(Math.floor(this.timing.idleMs + this.timing.patienceMs / 3), 2 ** 32 - 1);
+  }
+
+  /** How much later the ping goes out, because a heartbeat should come before it. */
+  get #pingDelayMs(): number {
+    return this.hasHeartbeats && !this.#expecting ? this.timing.patienceMs / 2 : 0;
+  }
+
+  /**
+   * Returns whether this heartbeat ends a silence. It doesn't show that the door hears the client,
+   * so it stands for no frame that the door owes.
+   */
+  hearHeartbeat(): boolean {
+    this.hasHeartbeats = true;
+    return !this.#expecting && !this.awaitsPong;
   }
 
   /** When the ping was due that a silent connection hasn't answered. */
@@ -57,7 +81,7 @@ export class Heartbeat {
   /** Forgets all but the slowness, which may lie in a path that the next connection takes too. */
   restart(now: number): void {
     this.#since = this.#quickSince = this.behindUntil = now;
-    this.#expecting = this.awaitsPong = false;
+    this.#expecting = this.awaitsPong = this.hasHeartbeats = false;
     this.#ping = undefined;
   }
 
@@ -86,7 +110,8 @@ export class Heartbeat {
     const lateness = now - this.deadline;
     if (lateness < 0) return "wait";
     if (!this.#ping) {
-      this.#ping = { at: now, due: now + patienceMs, extensions: 0 };
+      this.#ping = { at: now, due: now + patienceMs - this.#pingDelayMs, extensions: 0 };
+      this.hasHeartbeats = false;
       if (this.awaitsPong) return "wait";
       this.awaitsPong = true;
       return "ping";

@@ -234,7 +234,8 @@ export class Session {
     if (this.#current) {
       if (this.#ackAt <= now) this.#write(this.#channels.acknowledgeAll());
       const verdict = this.#heartbeat.check(now, this.#waitBeforeDialMs(now));
-      if (verdict === "ping") this.#write([{ type: "ping" }]);
+      if (verdict === "ping")
+        this.#write([{ type: "ping", heartbeat: this.#heartbeat.intervalMs }]);
       if (verdict === "silent") this.#dialer.start(now);
     }
     if (this.#overlap && this.#overlap.until <= now) this.#endOverlap();
@@ -257,6 +258,7 @@ export class Session {
     if (this.#overlap?.link === link) return this.#handleOverlapping(now, link, frame);
     const current = this.#current;
     if (current?.link !== link) return;
+    if (frame.type === "heartbeat" && !this.#heartbeat.hearHeartbeat()) return;
     if (now >= (current.askedAt ?? now) + HANDOVER_MS) {
       current.askedAt = undefined;
       this.#dropDial();
@@ -273,6 +275,7 @@ export class Session {
     switch (frame.type) {
       case "moved":
         current.node = frame.node;
+        this.#heartbeat.hasHeartbeats = false;
         return this.events.push(frame);
       case "expiring":
         current.hadExpiredToken = frame.seconds === 0;
@@ -296,7 +299,9 @@ export class Session {
         return;
       case "behind":
         this.#heartbeat.behindUntil = now + frame.seconds * 1000;
+        this.#heartbeat.hasHeartbeats = false;
         return;
+      case "heartbeat":
       case "piece":
         return;
       case "again":

@@ -24,7 +24,8 @@ pub struct Options {
 pub struct Timing {
     /// Silence before a ping, while something is unacknowledged or unanswered.
     pub busy: Duration,
-    /// Silence before a ping otherwise. A client that only listens notices a dead door this late.
+    /// The same otherwise. A client that only listens dials another door after this and `patience`.
+    /// Once it has pinged, the door's heartbeats take the place of its pings.
     pub idle: Duration,
     /// Silence after a ping before another connection is dialled beside it. It can double while the door is slow.
     pub patience: Duration,

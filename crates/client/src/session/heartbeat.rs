@@ -1,4 +1,7 @@
 //! Telling a silent connection from a quiet one, from a slow one, and from a stall of our own process.
+//!
+//! A ping asks the door for heartbeats, which cost less than further pings. While they come, an idle client pings
+//! later and has less patience after that, so it gives a silent connection the same time in all.
 
 use std::time::{Duration, Instant};
 
@@ -28,6 +31,8 @@ pub(super) struct Heartbeat {
     behind_until: Instant,
     /// A second ping would only wait behind the first.
     awaits_pong: bool,
+    /// Whether the door sends heartbeats.
+    has_heartbeats: bool,
     stage: Stage,
     /// The longest recent wait after a ping, and when it is forgotten.
     slowness: (Duration, Instant),
@@ -42,7 +47,10 @@ enum Stage {
 
 pub(super) enum Verdict {
     Wait,
-    Ping,
+    /// With the milliseconds of silence after which the door is to send a heartbeat.
+    Ping {
+        heartbeat: u32,
+    },
     Silent,
 }
 
@@ -53,6 +61,7 @@ impl Heartbeat {
             expecting: false,
             behind_until: now,
             awaits_pong: false,
+            has_heartbeats: false,
             stage: Stage::Heard,
             slowness: (Duration::ZERO, now),
             quick_since: now,
@@ -88,7 +97,24 @@ impl Heartbeat {
     }
 
     pub(super) fn hear_behind(&mut self, until: Instant) {
-        self.behind_until = until;
+        (self.behind_until, self.has_heartbeats) = (until, false);
+    }
+
+    /// The socket's next node knows nothing of the heartbeats.
+    pub(super) fn hear_moved(&mut self) {
+        self.has_heartbeats = false;
+    }
+
+    /// Returns whether this heartbeat ends a silence. It doesn't show that the door hears the client, so it
+    /// stands for no frame that the door owes.
+    pub(super) fn hear_heartbeat(&mut self) -> bool {
+        self.has_heartbeats = true;
+        !self.expecting && !self.awaits_pong
+    }
+
+    /// How much later the ping goes out, because a heartbeat should come before it.
+    fn ping_delay(&self, timing: &Timing) -> Duration {
+        if self.has_heartbeats && !self.expecting { timing.patience / 2 } else { Duration::ZERO }
     }
 
     /// Silence counts only from when a frame is expected, since the door had nothing to send
@@ -116,7 +142,9 @@ impl Heartbeat {
     pub(super) fn deadline(&self, timing: &Timing) -> Option<Instant> {
         let quiet = if self.expecting { timing.busy } else { timing.idle };
         match self.stage {
-            Stage::Heard => Some(self.behind_until.max(self.since + quiet)),
+            Stage::Heard => {
+                Some(self.behind_until.max(self.since + quiet + self.ping_delay(timing)))
+            }
             Stage::Pinged { due, .. } => Some(due),
             Stage::Silent { .. } => None,
         }
@@ -137,9 +165,13 @@ impl Heartbeat {
                 Verdict::Silent
             }
             Stage::Heard | Stage::Silent { .. } => {
-                self.stage = Stage::Pinged { at: now, due: now + patience, extensions: 0 };
+                let due = now + patience - self.ping_delay(timing);
+                self.stage = Stage::Pinged { at: now, due, extensions: 0 };
+                self.has_heartbeats = false;
                 let has_pinged = std::mem::replace(&mut self.awaits_pong, true);
-                if has_pinged { Verdict::Wait } else { Verdict::Ping }
+                let millis = (timing.idle + timing.patience / 3).as_millis();
+                let heartbeat = millis.try_into().unwrap_or(u32::MAX);
+                if has_pinged { Verdict::Wait } else { Verdict::Ping { heartbeat } }
             }
         }
     }

@@ -262,7 +262,9 @@ impl Session {
             }
             let wait = self.wait_before_dial(now);
             match self.reading.then(|| self.heartbeat.check(now, &self.timing, wait)) {
-                Some(Verdict::Ping) => self.frames.push_back((link, ClientFrame::Ping)),
+                Some(Verdict::Ping { heartbeat }) => {
+                    self.frames.push_back((link, ClientFrame::Ping { heartbeat }))
+                }
                 Some(Verdict::Silent) => self.dialer.start(now),
                 Some(Verdict::Wait) | None => {}
             }
@@ -283,7 +285,10 @@ impl Session {
         let mut frame = self.frames.pop_front().or_else(|| {
             let link = self.link()?;
             let Some(frame) = self.channels.next_frame() else {
-                return self.sign_of_life.is_due.then_some((link, ClientFrame::Ping));
+                return self
+                    .sign_of_life
+                    .is_due
+                    .then_some((link, ClientFrame::Ping { heartbeat: 0 }));
             };
             self.repeat_on_overlapping(&frame);
             Some((link, frame))

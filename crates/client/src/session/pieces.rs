@@ -42,7 +42,7 @@ impl Session {
         }
         if download.ping_at <= now {
             download.ping_at = now + SIGN_OF_LIFE;
-            self.frames.push_back((link, ClientFrame::Ping));
+            self.frames.push_back((link, ClientFrame::Ping { heartbeat: 0 }));
         }
         self.downloads.push(download);
         Some(frame)

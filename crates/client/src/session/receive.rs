@@ -24,6 +24,9 @@ impl Session {
             return self.handle_overlapping(now, frame);
         }
         if self.link() == Some(link) {
+            if matches!(frame, DoorFrame::Heartbeat) && !self.heartbeat.hear_heartbeat() {
+                return;
+            }
             let is_old = |asked_at: &mut Instant| now >= *asked_at + HANDOVER_TIME;
             if self.current.as_mut().is_some_and(|it| it.asked_at.take_if(is_old).is_some()) {
                 self.drop_dial();
@@ -88,6 +91,7 @@ impl Session {
             }
             DoorFrame::Moved { node } => {
                 self.current.iter_mut().for_each(|current| current.node.clone_from(&node));
+                self.heartbeat.hear_moved();
                 self.events.push_back(Event::Moved { node });
             }
             DoorFrame::Handover { doors, .. } if doors.is_empty() => {}
@@ -102,7 +106,7 @@ impl Session {
             DoorFrame::Behind { seconds } => {
                 self.heartbeat.hear_behind(now + Duration::from_secs(seconds.into()));
             }
-            DoorFrame::Piece { .. } | DoorFrame::Clock { .. } => {}
+            DoorFrame::Piece { .. } | DoorFrame::Clock { .. } | DoorFrame::Heartbeat => {}
             // A late answer, from when this connection was the spare.
             DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
             DoorFrame::Expiring { seconds } => {

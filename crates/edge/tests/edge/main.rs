@@ -5,6 +5,7 @@ mod clients;
 mod connections;
 mod entrance;
 mod handshakes;
+mod keepalive;
 mod moves;
 mod network;
 mod paths;

@@ -276,7 +276,9 @@ fn so_is_one_whose_download_follows_an_upload_or_began_before_it_was_watched() {
         client.send(vec![7; 20 << 13].into()).unwrap();
         assert_eq!(client.read().unwrap().len(), 20 << 13);
         thread::sleep(Duration::from_millis(200));
-        let found = server.with(move |edge| doubted_and_reported_at(edge, id, 1..2000));
+        // Each pass brings a ping to keep the connection open, and too many of those would pass for a download.
+        let passes = (2..2000).step_by(2);
+        let found = server.with(move |edge| doubted_and_reported_at(edge, id, passes));
         assert!(matches!(found, (Some(100), Some(1050..1100))), "{found:?}");
     }
 }

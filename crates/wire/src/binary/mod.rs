@@ -6,7 +6,7 @@
 //!
 //! let mut message = Vec::new();
 //! binary::encode_client(&ClientFrame::Leave { channel: Channel(3) }, &mut message);
-//! binary::encode_client(&ClientFrame::Ping, &mut message);
+//! binary::encode_client(&ClientFrame::Ping { heartbeat: 0 }, &mut message);
 //!
 //! let mut message = bytes::Bytes::from(message);
 //! while !message.is_empty() {
@@ -46,6 +46,7 @@ const FINISH: u8 = 0x14;
 const HELLO_WITH_CLOCK: u8 = 0x15;
 const STAMPED_JOIN: u8 = 0x16;
 const REPEATED_STAMPED_JOIN: u8 = 0x17;
+const PING_FOR_HEARTBEATS: u8 = 0x18;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -76,6 +77,7 @@ const BUSY: u8 = 0x9a;
 const VIEW: u8 = 0x9b;
 const STALE: u8 = 0x9c;
 const CLOCK: u8 = 0x9d;
+const HEARTBEAT: u8 = 0x9e;
 
 /// What a piece's tag, flag and length take.
 const PIECE_HEAD_BYTES: usize = 4;
@@ -143,7 +145,8 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
             out.byte(WATCH).number(channel.0).number(*version)
         }
         ClientFrame::Seen { channel, version } => out.byte(SEEN).number(channel.0).number(*version),
-        ClientFrame::Ping => out.byte(PING),
+        ClientFrame::Ping { heartbeat: 0 } => out.byte(PING),
+        ClientFrame::Ping { heartbeat } => out.byte(PING_FOR_HEARTBEATS).number(*heartbeat),
         ClientFrame::Finish { channel, received } => {
             out.byte(FINISH).number(channel.0).number(*received)
         }
@@ -214,7 +217,8 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
             ClientFrame::Watch { channel: input.channel()?, version: input.number("version")? }
         }
         SEEN => ClientFrame::Seen { channel: input.channel()?, version: input.number("version")? },
-        PING => ClientFrame::Ping,
+        PING => ClientFrame::Ping { heartbeat: 0 },
+        PING_FOR_HEARTBEATS => ClientFrame::Ping { heartbeat: input.small_number("heartbeat")? },
         FINISH => {
             ClientFrame::Finish { channel: input.channel()?, received: input.number("received")? }
         }
@@ -262,6 +266,7 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
             out.byte(HANDOVER).texts(doors).text(pass.as_deref().unwrap_or_default())
         }
         DoorFrame::Pong => out.byte(PONG),
+        DoorFrame::Heartbeat => out.byte(HEARTBEAT),
         DoorFrame::Error { why } => out.byte(ERROR).failure(why),
         DoorFrame::Renewed => out.byte(RENEWED),
         DoorFrame::RenewFailed { why } => out.byte(RENEW_FAILED).failure(why),
@@ -321,6 +326,7 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
             pass: Some(input.text("pass")?).filter(|pass| !pass.is_empty()),
         },
         PONG => DoorFrame::Pong,
+        HEARTBEAT => DoorFrame::Heartbeat,
         ERROR => DoorFrame::Error { why: input.failure()? },
         RENEWED => DoorFrame::Renewed,
         RENEW_FAILED => DoorFrame::RenewFailed { why: input.failure()? },

@@ -161,7 +161,10 @@ pub(super) enum Object {
         channel: u32,
         received: u64,
     },
-    Ping {},
+    Ping {
+        #[serde(default, skip_serializing_if = "is_zero")]
+        heartbeat: u32,
+    },
     Recall {
         token: String,
     },
@@ -202,6 +205,10 @@ pub(super) struct Send {
     name: String,
     #[serde(default = "no_fields")]
     body: Value,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 fn yes() -> bool {
@@ -256,7 +263,7 @@ impl TryFrom<Object> for ClientFrame {
                 Self::Watch { channel: Channel(channel), version }
             }
             Object::Seen { channel, version } => Self::Seen { channel: Channel(channel), version },
-            Object::Ping {} => Self::Ping,
+            Object::Ping { heartbeat } => Self::Ping { heartbeat },
             Object::Finish { channel, received } => {
                 Self::Finish { channel: Channel(channel), received }
             }
@@ -297,7 +304,7 @@ impl From<ClientFrame> for Object {
             }
             ClientFrame::Watch { channel, version } => Self::Watch { channel: channel.0, version },
             ClientFrame::Seen { channel, version } => Self::Seen { channel: channel.0, version },
-            ClientFrame::Ping => Self::Ping {},
+            ClientFrame::Ping { heartbeat } => Self::Ping { heartbeat },
             ClientFrame::Finish { channel, received } => {
                 Self::Finish { channel: channel.0, received }
             }

@@ -91,6 +91,7 @@ pub(super) enum Object {
         last: bool,
         bytes: Vec<u8>,
     },
+    Heartbeat,
     Behind {
         seconds: u32,
     },
@@ -152,6 +153,7 @@ impl From<DoorFrame> for Object {
             DoorFrame::Moved { node } => Self::Moved { node },
             DoorFrame::Handover { doors, pass } => Self::Handover { doors, pass },
             DoorFrame::Pong => Self::Pong,
+            DoorFrame::Heartbeat => Self::Heartbeat,
             DoorFrame::Error { why: Failure { code, reason } } => Self::Error { code, reason },
             DoorFrame::Renewed => Self::Renewed,
             DoorFrame::RenewFailed { why: Failure { code, reason } } => {
@@ -211,6 +213,7 @@ impl TryFrom<Object> for DoorFrame {
                 Self::Handover { doors, pass: pass.filter(|pass| !pass.is_empty()) }
             }
             Object::Pong => Self::Pong,
+            Object::Heartbeat => Self::Heartbeat,
             Object::Error { code, reason } => Self::Error { why: Failure { code, reason } },
             Object::Renewed => Self::Renewed,
             Object::RenewFailed { code, reason } => {

@@ -171,7 +171,7 @@ fn hoard<'a>(
 
 /// Returns once the node has read these frames, or has refused something.
 fn send_and_wait(client: &mut RawClient, frames: impl Iterator<Item = ClientFrame>) {
-    send_all(client, frames.chain([ClientFrame::Ping]));
+    send_all(client, frames.chain([ClientFrame::Ping { heartbeat: 0 }]));
     let _ = client.wait_for(|it| (it == DoorFrame::Pong).then_some(()));
 }
 

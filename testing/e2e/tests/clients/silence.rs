@@ -123,6 +123,23 @@ fn clients_leave_a_path_that_is_broken_without_a_reset() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_door_sends_heartbeats_only_to_a_client_that_has_asked() -> Result<()> {
+    let cluster = Cluster::start(Plan { nodes: 1, ..plan() })?;
+    let mut asker = RawClient::resumable(&cluster, "ann", 1)?;
+    let mut other = RawClient::joined(&cluster, "n1", "counter/1");
+    other.send(&ClientFrame::Ping { heartbeat: 0 });
+    assert_eq!(other.frame(), Some(DoorFrame::Pong));
+    // A node that is short of time says `behind` in place of a heartbeat.
+    retry(PATIENCE, || {
+        asker.send(&ClientFrame::Ping { heartbeat: 1000 });
+        let mut frames = [DoorFrame::Pong, DoorFrame::Heartbeat, DoorFrame::Heartbeat].into_iter();
+        check!(frames.all(|it| asker.frame() == Some(it)), "no two heartbeats came")
+    })?;
+    other.send(&ClientFrame::Ping { heartbeat: 0 });
+    check!(other.frame() == Some(DoorFrame::Pong), "the other client was sent something")
+}
+
 /// A node that is paused sends no reset, like one that has lost its power.
 #[test]
 fn clients_that_only_listen_are_back_within_6_s_of_their_nodes_death() -> Result<()> {
@@ -261,7 +278,7 @@ fn a_join_that_a_proxy_holds_until_its_session_is_forgotten_is_not_admitted_agai
     old.joins.clear();
     assert_eq!(old.frame(), Some(DoorFrame::Again { channel: CHANNEL }));
     thread::sleep(Duration::from_secs(2));
-    old.send(&ClientFrame::Ping);
+    old.send(&ClientFrame::Ping { heartbeat: 0 });
     assert_eq!(old.frame(), Some(DoorFrame::Pong), "the late join was admitted");
     // A client that is still there loses nothing by that.
     new.send(&ClientFrame::Join {

@@ -31,7 +31,7 @@ use crate::{
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// How long each client of a balancer has last kept quiet after its node had spoken.
+/// How long each connection of a balancer was last quiet after its node had spoken, until a ping or a heartbeat.
 #[derive(Default)]
 struct Gaps {
     spoken_to_at: BTreeMap<usize, Instant>,
@@ -50,10 +50,11 @@ impl Gaps {
     }
 
     fn note(&mut self, Piece { connection, is_to_node, .. }: Piece) {
+        if let Some(at) = self.spoken_to_at.remove(&connection) {
+            self.last.insert(connection, at.elapsed());
+        }
         if !is_to_node {
             self.spoken_to_at.insert(connection, Instant::now());
-        } else if let Some(at) = self.spoken_to_at.remove(&connection) {
-            self.last.insert(connection, at.elapsed());
         }
     }
 
@@ -66,7 +67,7 @@ impl Gaps {
 
 /// Returns the seconds of any `behind` that comes before the pong.
 fn ping(client: &mut RawClient) -> Vec<u32> {
-    client.send(&ClientFrame::Ping);
+    client.send(&ClientFrame::Ping { heartbeat: 0 });
     let mut waits = Vec::new();
     loop {
         match client.frame() {

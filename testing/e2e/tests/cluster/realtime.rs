@@ -137,7 +137,7 @@ fn a_silent_client_is_away_within_seconds_and_comes_back_to_one_position() -> Re
     bench.await_news("ann", &["away", "back"])?;
 
     // A client whose actors don't care has not been pinged in all this time.
-    indifferent.send(&ClientFrame::Ping);
+    indifferent.send(&ClientFrame::Ping { heartbeat: 0 });
     assert!(indifferent.socket.read()?.is_text());
     Ok(())
 }

@@ -32,7 +32,7 @@ fn a_bad_frame_ends_its_connection_with_a_reason() {
         ("[".repeat(100_000).into(), Code::Malformed),
         (vec![0xff; 9].into(), Code::Malformed),
         (Vec::new().into(), Code::Malformed),
-        (binary(&ClientFrame::Ping, 500_000), Code::TooLarge),
+        (binary(&ClientFrame::Ping { heartbeat: 0 }, 500_000), Code::TooLarge),
     ];
     for (count, (message, code)) in (1..).zip(cases) {
         let mut vandal = RawClient::joined(&cluster, "n1", "counter/1");
@@ -120,8 +120,11 @@ fn floods_cost_bounded_memory_and_others_are_still_served() {
             Message { name: "add".into(), body: typed::encode(&"x".repeat(bytes)).unwrap() };
         ClientFrame::Send { channel: CHANNEL, seq: None, received: 0, ask: true, message }
     };
-    let floods =
-        [binary(&ClientFrame::Ping, 10_000), binary(&send(1), 10_000), binary(&send(100_000), 1)];
+    let floods = [
+        binary(&ClientFrame::Ping { heartbeat: 0 }, 10_000),
+        binary(&send(1), 10_000),
+        binary(&send(100_000), 1),
+    ];
     let stop = AtomicBool::new(false);
     let answers = thread::scope(|scope| {
         for message in &floods {

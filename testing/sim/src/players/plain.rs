@@ -72,6 +72,7 @@ impl Plain {
             | DoorFrame::View { .. }
             | DoorFrame::Credit { .. }
             | DoorFrame::Behind { .. }
+            | DoorFrame::Heartbeat
             | DoorFrame::Resumed { .. }
             | DoorFrame::Again { .. }
             | DoorFrame::Joining { .. }

@@ -1,29 +1,101 @@
-//! Keeping a quiet connection open, since proxies close one that has been idle for long.
+//! What a connection is sent when it has had no output for a while.
 //!
-//! The libraries ping by themselves, so this concerns plain clients that only listen.
+//! Proxies close an idle connection, so any client gets WebSocket's own ping. A library must also notice within
+//! seconds that its node has died, and asks for *heartbeats*. One costs a write and TCP's acknowledgement, where the
+//! client's own ping would add a packet, a wake-up and a read.
+//!
+//! A heartbeat shows neither side that the way to the node works. So a client that has long been quiet is pinged
+//! with one, and heartbeats end if a ping is unanswered. The client then finds out why by its own ping.
 
-use std::time::{Duration, Instant};
+use std::{
+    cmp::Reverse,
+    mem,
+    time::{Duration, Instant},
+};
 
 use decant_core::ids::ConnectionId;
 
 use super::{Stage, Table, find};
 
-/// A connection that has had no output for one such period gets WebSocket's own ping. So it is idle for less than two.
-const PERIOD: Duration = Duration::from_secs(12);
+/// No connection is without output for longer.
+const LONGEST_IDLE: Duration = Duration::from_secs(24);
+/// A client can't ask for more heartbeats than this allows.
+const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
+/// After this long without input, a heartbeat has a ping with it.
+const LONGEST_UNHEARD: Duration = Duration::from_secs(20);
+/// A look is due this much before its time. It goes in the next pass, and only a thread that sleeps on is woken.
+pub(super) const SLACK: Duration = Duration::from_millis(100);
+/// All listeners of a broadcast are due together, so a pass sends only so many heartbeats, unless they are late.
+const HEARTBEATS_PER_PASS: usize = 32;
 
-impl Table {
-    pub(super) fn plan_keepalive(&mut self, id: ConnectionId, now: Instant) {
-        self.keepalive_deadlines.push_back((now + PERIOD, id));
+#[derive(Debug)]
+pub(in crate::connection) struct Keepalive {
+    pub(super) wrote_at: Instant,
+    pub(super) read_at: Instant,
+    /// Any other look that the table has planned is void.
+    look_at: Instant,
+    /// The time between heartbeats, if the client gets them.
+    pub(super) interval: Option<Duration>,
+}
+
+impl Keepalive {
+    pub(in crate::connection) fn new(now: Instant) -> Self {
+        Self { wrote_at: now, read_at: now, look_at: now, interval: None }
     }
 
-    pub(super) fn keep_alive(&mut self, id: ConnectionId, now: Instant) {
-        #[cfg(linux)]
-        self.time_out_if_silent(id);
-        let Some(connection) = find(&mut self.slots, id) else { return };
-        if !std::mem::take(&mut connection.has_had_output) && connection.stage == Stage::Live {
-            connection.stream.websocket.ping();
-            self.want_write(id);
+    fn quiet_time(&self) -> Duration {
+        self.interval.unwrap_or(LONGEST_IDLE) - SLACK
+    }
+}
+
+impl Table {
+    pub(crate) fn start_heartbeats(&mut self, id: ConnectionId, interval: Duration) -> bool {
+        let connection = find(&mut self.slots, id).filter(|_| interval >= SHORTEST_INTERVAL);
+        let Some(connection) = connection else { return false };
+        if connection.keepalive.interval.replace(interval.min(LONGEST_IDLE)).is_none() {
+            self.plan_keepalive(id, self.last_flush);
         }
-        self.plan_keepalive(id, now);
+        true
+    }
+
+    pub(crate) fn stop_heartbeats(&mut self, id: ConnectionId) {
+        find(&mut self.slots, id).into_iter().for_each(|it| it.keepalive.interval = None);
+    }
+
+    pub(crate) fn take_heartbeats(&mut self, now: Instant) -> Vec<ConnectionId> {
+        self.look_at_the_quiet(now);
+        mem::take(&mut self.heartbeats)
+    }
+
+    pub(super) fn plan_keepalive(&mut self, id: ConnectionId, quiet_since: Instant) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        connection.keepalive.look_at = quiet_since + connection.keepalive.quiet_time();
+        self.keepalive_looks.push(Reverse((connection.keepalive.look_at, id)));
+    }
+
+    pub(super) fn keep_alive(&mut self, now: Instant) {
+        while let Some(&Reverse((at, id))) = self.keepalive_looks.peek()
+            && at <= now
+            && (self.heartbeats.len() < HEARTBEATS_PER_PASS || at + SLACK * 2 <= now)
+        {
+            self.keepalive_looks.pop();
+            let connection = find(&mut self.slots, id).filter(|it| it.keepalive.look_at == at);
+            let Some(connection) = connection else { continue };
+            let (keepalive, stream) = (&mut connection.keepalive, &mut connection.stream);
+            let wrote_at = keepalive.wrote_at;
+            if now < wrote_at + keepalive.quiet_time() {
+                self.plan_keepalive(id, wrote_at);
+                continue;
+            }
+            if connection.stage == Stage::Live && stream.unsent_bytes() == 0 {
+                keepalive.interval.take_if(|_| stream.websocket.unanswered_pings > 0);
+                self.heartbeats.extend(keepalive.interval.map(|_| id));
+                if keepalive.interval.is_none() || keepalive.read_at + LONGEST_UNHEARD <= now {
+                    stream.websocket.ping();
+                    self.want_write(id);
+                }
+            }
+            self.plan_keepalive(id, now);
+        }
     }
 }

@@ -264,6 +264,8 @@ impl Table {
         connection.presence.quiet = Some(quiet);
         if pings {
             connection.stream.websocket.ping();
+            // A browser hides that ping from the library.
+            self.heartbeats.extend(connection.keepalive.interval.map(|_| id));
             self.pinged.push(id);
             self.want_write(id);
         }

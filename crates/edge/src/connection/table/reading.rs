@@ -165,6 +165,7 @@ impl Table {
 
     fn end_turn(&mut self, id: ConnectionId, turn: Turn) {
         let Some(connection) = find(&mut self.slots, id) else { return };
+        connection.keepalive.read_at = self.last_flush;
         if turn.has_returned_permit {
             self.buffers.give_back(id);
         }

@@ -4,7 +4,10 @@
 //! Every socket begins with that timeout. From its first look on, a player's has it only while its packets are being
 //! lost, and the kernel counts from the first loss either way. Unanswered probes are judged here.
 
-use std::{mem, time::Duration};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use decant_core::ids::ConnectionId;
 use socket2::SockRef;
@@ -15,6 +18,8 @@ use crate::{
     kernel,
 };
 
+/// The time between two looks at a connection.
+const LOOK_GAP: Duration = Duration::from_secs(12);
 /// How often a closed window is probed within the timeout, at least.
 const PROBES_PER_TIMEOUT: u32 = 3;
 /// The answer to a single probe may be on its way.
@@ -29,6 +34,10 @@ impl Connection {
 }
 
 impl Table {
+    pub(super) fn plan_timeout(&mut self, id: ConnectionId, now: Instant) {
+        self.timeout_deadlines.extend(find(&mut self.slots, id).map(|_| (now + LOOK_GAP, id)));
+    }
+
     /// Call it for each connection, several times within the timeout.
     pub(super) fn time_out_if_silent(&mut self, id: ConnectionId) {
         let timeout = self.dead_client_timeout;
@@ -55,7 +64,6 @@ mod tests {
         io::{Read, Write},
         net::{TcpListener, TcpStream},
         thread,
-        time::Instant,
     };
 
     use mio::{Events, Poll};
@@ -111,8 +119,7 @@ mod tests {
                 if self.table.events.drain(..).any(|it| matches!(it, EdgeEvent::Closed(_))) {
                     return false;
                 }
-                self.table.keep_alive(self.id, Instant::now());
-                self.table.keepalive_deadlines.clear();
+                self.table.time_out_if_silent(self.id);
                 self.table.flush(Instant::now());
             }
             true

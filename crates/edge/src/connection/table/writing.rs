@@ -70,6 +70,9 @@ impl Table {
         if connection.stage == Stage::Still {
             return;
         }
+        if connection.stream.unsent_bytes() > 0 {
+            connection.keepalive.wrote_at = self.last_flush;
+        }
         let (could_read, result) = (connection.may_read(), connection.write());
         connection.backlog.note_write();
         self.buffers.note_output(connection);
