@@ -3,7 +3,6 @@
 use std::{
     net::SocketAddrV4,
     ops::{Deref, DerefMut},
-    time::Instant,
 };
 
 use bytes::Bytes;
@@ -46,15 +45,6 @@ impl Tables<'_> {
         let mut all = Vec::new();
         (0..self.partitions()).for_each(|number| all.extend(self.partition(number).at_door(door)));
         all
-    }
-
-    /// Notes that the kernel has been handed the door's packets that came up to `until`. Without
-    /// that, it gets them by itself from now on.
-    pub(super) fn note_passage(&mut self, door: SocketAddrV4, until: Option<Instant>) {
-        if self.is_passage_late(door, Instant::now()) {
-            (0..self.partitions()).for_each(|number| self.partition(number).excuse_silence(door));
-        }
-        self.set_passage(door, until);
     }
 
     pub(super) fn movability(&mut self, id: ConnectionId, is_overdue: bool) -> Movability {

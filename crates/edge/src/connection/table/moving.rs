@@ -106,10 +106,10 @@ impl Table {
 
     pub(crate) fn freeze(&mut self, id: ConnectionId) -> Option<Bytes> {
         find(&mut self.slots, id).filter(|connection| connection.stage == Stage::Still)?;
-        let has_late_packets = self.has_late_packets(id, Instant::now());
+        let held_up_until = self.held_up_until(id, Instant::now());
         let mut connection = self.slots[index(id)].connection.take()?;
-        if has_late_packets {
-            connection.presence.note_hindrance(Instant::now);
+        if let Some(until) = held_up_until {
+            connection.presence.note_hindrance(|| until);
         }
         self.buffers.count_output(&mut connection, 0);
         pack(connection).inspect_err(|error| self.lose(id, error)).ok()

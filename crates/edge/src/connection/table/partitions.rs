@@ -13,7 +13,7 @@ use std::{
 use decant_core::ids::ConnectionId;
 use mio::Registry;
 
-use super::{Table, find, index, room::Room};
+use super::{Table, find, index, passages::Passage, room::Room};
 use crate::connection::{Connection, Stage};
 
 /// The limits are the node's, so all partitions count against them together.
@@ -32,8 +32,7 @@ pub(super) struct Common {
 
 #[derive(Default)]
 pub(super) struct DoorFacts {
-    /// While the door moves, up to when its packets have reached the kernel.
-    pub(super) passage: Option<Instant>,
+    pub(super) passage: Passage,
     /// Each of its connections that has logged in, and is open, holds a clone.
     players: Arc<()>,
 }
@@ -80,7 +79,8 @@ impl Table {
     /// A door that moves knows its connections by their ids, so those stay where they are.
     pub(crate) fn take_out(&mut self, id: ConnectionId) -> Option<Passed> {
         let connection = find(&mut self.slots, id).filter(|it| it.stage == Stage::Live)?;
-        let moves = |door| self.common.doors().get(&door).is_some_and(|it| it.passage.is_some());
+        let moves =
+            |door| self.common.doors().get(&door).is_some_and(|it| it.passage.until.is_some());
         if connection.flow.is_some_and(|flow| moves(flow.door)) {
             return None;
         }

@@ -223,8 +223,9 @@ impl Table {
     }
 
     pub(super) fn look(&mut self, id: ConnectionId, now: Instant) {
-        let (step, has_late_packets) = (self.step(), self.has_late_packets(id, now));
+        let (step, held_up_until) = (self.step(), self.held_up_until(id, now));
         let Some(connection) = find(&mut self.slots, id) else { return };
+        held_up_until.into_iter().for_each(|until| connection.presence.note_hindrance(|| until));
         let Watch { is_watched, reported, quiet, .. } = connection.presence;
         connection.presence.awaits_look = false;
         connection.presence.uploaded_bytes /= if connection.paused { 1 } else { 2 };
@@ -240,8 +241,7 @@ impl Table {
                 quiet.since = connection.last_input().map_or(quiet.since, |it| it.min(quiet.since));
             }
             let has_path = !connection.is_path_dead();
-            if has_late_packets
-                || is_live_call
+            if is_live_call
                 || connection.is_kept_from_answering()
                 || (has_path && connection.is_unheard_arrival())
             {

@@ -46,6 +46,12 @@ impl Table {
             it.stage == Stage::Live && it.tag != 0 && !it.stream.websocket.is_call()
         };
         let Some(connection) = find(&mut self.slots, id).filter(is_player) else { return };
+        // Nearly every client is heard that often, if only by its pongs, and then the kernel needn't be asked.
+        let is_heard =
+            self.last_flush < connection.keepalive.read_at + timeout / PROBES_PER_TIMEOUT;
+        if connection.is_untimed && is_heard {
+            return;
+        }
         if !connection.is_untimed {
             let _ = kernel::probe_at_least_every(&connection.socket, timeout / PROBES_PER_TIMEOUT);
         }
