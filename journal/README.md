@@ -39,6 +39,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
 - [Idle players and actors](idle-costs.md): ageing without a visit, digests in place of attaches, and checkpoints of only the new entries.
+- [Heartbeats](heartbeats.md): the door speaks first, in place of an idle client's pings.
 - [Doubt](doubt.md): why presence has a third state, and how every end of a channel reaches its actor.
 - [Real-time kinds](real-time-kinds.md): showing a turn before it is saved, and what a crash may then take back. *Partly superseded.*
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
@@ -88,6 +89,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The Helm chart](helm-chart.md): StatefulSets, rolls in batches, and a test on the real control plane.
 - [One public address](fronts.md): doors in a tunnel, forwarders, and an address that moves without a pause.
 - [Behind a load balancer](load-balancers.md): handovers through one URL, slow health checks, and the doctor. *Partly superseded.*
+- [Why handovers made players wait](handover-waits.md): a drain pinged all its clients at once, and the handshakes were not the cause.
 - [The node](node.md): the event loop, the links and the watchdog. *Partly superseded.*
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another. *Superseded.*
 - [Deaths](deaths.md): watchers across zones, refused dials, the half lease, and who is asked when a shard arrives.

@@ -63,12 +63,14 @@ These are counts in the simulator (`sim/src/scenes/idleness.rs`), on five nodes.
 **The gain in CPU time is yet to be measured.** Three builds ran side by side on four busy cores, and all three were overloaded. The prototype that merely left out refreshes and most sweeps saved 9%.
 Two kinds of visit still run no turn: the one that takes a snapshot, and the one that frees the state of an actor that has been idle for `sleep_after_ms`.
 
-## Heartbeats stay as they are
+## Heartbeats, at first
+
+*[Heartbeats](heartbeats.md) has what was built later.*
 
 With default settings the 2,000 clients send about 900 pings a second, of three packets and one wake-up each. A game can already choose a longer `idle` time in the libraries for Rust, TypeScript and C#. None of these options was built.
 
 | option | why not |
 | --- | --- |
-| The door sends a `pong` unasked, just before the client would ping | That is two packets and no wake-up, and should save about 3% of a core on such a node. But a client whose way to the node is broken behind a proxy would never notice a silence. It needs a frame of its own, which a client that waits for an answer doesn't count, in all libraries. This is the next step. |
+| The door sends a `pong` unasked, just before the client would ping | That is two packets and no wake-up, and should save about 3% of a core on such a node. But a client whose way to the node is broken behind a proxy would never notice a silence. It needs a frame of its own, which a client that waits for an answer doesn't count, in all libraries. |
 | The door holds its pongs back to a common moment, so that the next pings come together | A ping is promised an answer at once. And players' round trips differ, so only the lab would gain. |
 | A default of 3 s in place of 2 | A third fewer pings, but a listener would have only 1.5 s left of its promised 6 s for dials that fail. |
