@@ -31,6 +31,7 @@ mod handoff;
 mod health;
 mod hold_points;
 mod host;
+mod hosts;
 mod jobs;
 mod lending;
 mod liveness;

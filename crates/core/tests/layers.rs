@@ -31,6 +31,7 @@ const LAYERS: &[&[&str]] = &[
     &["partition"],
     &["lending", "partitions"],
     &["handoff", "doors"],
+    &["hosts"],
     &["placement", "front"],
     &["recovery"],
     &["backup", "old_log"],

@@ -9,9 +9,10 @@ use bytes::{Buf, Bytes};
 use crate::api::backup::Manifest;
 use crate::api::errors::DataError;
 use crate::api::objects::{ObjectRequest, RequestId};
+use crate::api::tuning::log::BULK_BATCH_BYTES;
 use crate::context::Context;
 use crate::encoding::take_stored;
-use crate::host::{Host, Journal};
+use crate::hosts::{Founding, Hosts};
 use crate::log::Record;
 use crate::object_layout::{Sleep, Wake};
 use crate::recovery::check_index;
@@ -40,11 +41,13 @@ impl Restore {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        log: &mut Journal,
-        host: &mut Host,
+        hosts: &mut Hosts,
     ) -> Result<bool, DataError> {
-        let mut rest = &self.records[..];
-        while !rest.is_empty() && log.has_room_for_bulk() {
+        if !hosts.has_logged_founding() {
+            return Ok(false);
+        }
+        let (mut rest, mut places) = (&self.records[..], Vec::new());
+        while !rest.is_empty() && self.records.len() - rest.len() < BULK_BATCH_BYTES {
             let Record::Stored(actor, mut place) = take_stored(&mut rest)? else {
                 return Err(DataError::Inconsistent(
                     "an index of the backup has an unknown record",
@@ -60,7 +63,10 @@ impl Restore {
                 let due = Some(cx.clock.time() + self.wakes_in);
                 place.wake = Wake::Later(Sleep { due, parked, ..Sleep::default() });
             }
-            host.log_place(cx, log, actor, place);
+            places.push((actor, place));
+        }
+        if !places.is_empty() {
+            hosts.log_founding(cx, Founding::Restore(places));
         }
         self.records.advance(self.records.len() - rest.len());
         let Some(key) = self.indexes.last().filter(|_| self.records.is_empty()) else {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::actors::{Obstacle, Stopped};
 use super::shard::{Queue, Shard};
 use super::writes::Then;
-use super::{Host, Journal};
+use super::{Host, HostReport, Journal};
 use crate::api::errors::DataError;
 use crate::api::warning::Warning;
 use crate::cluster::records::ShardRecord;
@@ -150,11 +150,19 @@ impl Host {
     ) {
         assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
         self.moves.end_arrival(record.range);
-        self.shards.insert(Shard::new(record, hold, cx.now.instant));
+        self.shards.insert(Shard::new(record, hold));
+        log.report(HostReport::Opened(record, hold));
+        self.report_measure(cx, log, record.range);
         // This node's build may run what the last one couldn't.
         self.retry_parked(record.range);
         self.newcomers.add(cx, super::newcomers::Subject::Shard(record.into()));
         self.start(cx, log, record, queue);
+    }
+
+    /// The shard's directory record no longer refers to the node that it came from.
+    pub(crate) fn settle(&mut self, cx: &Context, log: &mut Journal, range: Range) {
+        self.shards.of(range.first).into_iter().for_each(Shard::settle);
+        self.report_idle(cx, log, range);
     }
 
     pub(super) fn start(

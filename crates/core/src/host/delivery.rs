@@ -188,7 +188,7 @@ impl Host {
                 None => self.ring(id),
             }
         }
-        let due = self.next_alarm(cx);
+        let due = self.next_alarm().map_or(Instant::NEVER, |it| cx.clock.when(it));
         if cx.beat().has_real_time {
             cx.wake_at(due);
         } else if due != Instant::NEVER {
@@ -235,10 +235,7 @@ impl Host {
         if self.setup.quarantined.contains_key(actor) {
             self.retry_parked_of(self.setup.key.id_of(actor));
         }
-        self.change_setup(|setup| match quarantine {
-            Some(quarantine) => setup.quarantined.insert_mut(actor.clone(), quarantine),
-            None => _ = setup.quarantined.remove_mut(actor),
-        });
+        self.change_setup(|setup| setup.set_quarantine(actor, quarantine));
     }
 
     /// Changes what is closed. If anything opens, all that was kept from running is tried again.
@@ -314,7 +311,10 @@ mod tests {
     fn a_copy_of_a_letter_grows_old_though_no_pong_brings_its_writers_time() {
         let mut now = Now { instant: Instant(1), wall: WallTime(1) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
-        let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Journal::default());
+        let (mut host, log) = (
+            Host::new(crate::host::first_setup(cx, Arc::new(NoGame)).into()),
+            &mut Journal::default(),
+        );
         cx.clock.set(now.wall);
         let timeout = cx.config.session_timeout;
         let mail = gift("hero/bob".parse().unwrap(), now.wall + timeout * 5);
@@ -333,7 +333,10 @@ mod tests {
     fn a_log_that_cannot_commit_takes_no_new_actors_once_it_is_full() {
         let now = Now { instant: Instant(1), wall: WallTime(0) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
-        let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Journal::default());
+        let (mut host, log) = (
+            Host::new(crate::host::first_setup(cx, Arc::new(NoGame)).into()),
+            &mut Journal::default(),
+        );
         let name = "x".repeat(100);
         let is_made = |number: &usize| {
             let to = format!("hero/{name}{number}").parse().unwrap();

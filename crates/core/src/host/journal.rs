@@ -25,6 +25,7 @@ pub(crate) struct Journal {
     /// The emptied lists of the last commit. The next chunks likely have as many outputs.
     spare: Vec<Vec<Outgoing>>,
     reports: Vec<HostReport>,
+    held_reports: Vec<(ChunkNumber, HostReport)>,
     log: LogStatus,
 }
 
@@ -138,6 +139,12 @@ impl Journal {
         self.reports.push(report);
     }
 
+    /// The same, once the log has committed all that.
+    pub(crate) fn report_at_commit(&mut self, report: HostReport) {
+        let chunk = self.next_batch();
+        self.held_reports.push((chunk, report));
+    }
+
     /// Ends the open chunk, if anything waits for it. The caller must empty it.
     pub(crate) fn take_chunk(&mut self) -> Option<(ChunkNumber, &mut Chunk)> {
         std::mem::take(&mut self.is_wanted).then(|| {
@@ -151,14 +158,17 @@ impl Journal {
         std::mem::take(&mut self.reports)
     }
 
-    pub(crate) fn follow(&mut self, log: LogStatus) {
+    pub(crate) fn follow(&mut self, cx: &mut Context, log: LogStatus, commit: Option<Commit>) {
         self.log = log;
+        commit.into_iter().for_each(|commit| self.commit(cx, commit));
     }
 
     /// Lets the outputs leave that have waited for this commit.
-    pub(crate) fn commit(&mut self, cx: &mut Context, commit: Commit) {
+    fn commit(&mut self, cx: &mut Context, commit: Commit) {
         assert!(commit.chunk <= self.taken, "{:?} is committed before it was taken", commit.chunk);
         self.committed = commit.chunk;
+        let reports = self.held_reports.extract_if(.., |(chunk, _)| *chunk <= commit.chunk);
+        self.reports.extend(reports.map(|(_, report)| report));
         let due = self.held.range(..=commit.chunk).flat_map(|(_, (_, outputs))| outputs);
         tell_witnesses(cx, &commit, due);
         self.spare.clear();

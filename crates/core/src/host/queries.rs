@@ -1,20 +1,16 @@
-//! What the rest of the node may ask about its shards and actors.
+//! What a host reports about its shards and actors, and what its handoffs may ask.
 
-use std::sync::Arc;
-
-use super::actors::{Obstacle, Slot, Stopped};
+use super::actors::{Obstacle, Slot};
 use super::shard::Gate;
 use super::shard::Shard;
-use super::{Host, Journal};
-use crate::actor::Setup;
-use crate::api::aborts::Closure;
-use crate::api::operator::{MemoryAudit, MemoryStatus};
-use crate::api::work::Quarantined;
+use super::{Host, HostReport, Journal, Measure, Summary, Survey};
+use crate::api::operator::MemoryAudit;
+use crate::checkpoints::Unstored;
 use crate::context::Context;
-use crate::ids::{ActorId, Generation, Range};
+use crate::ids::{ActorId, Range};
 use crate::load::Load;
 use crate::mail::{Envelope, Mail};
-use crate::time::Instant;
+use crate::time::WallTime;
 
 /// How many actors a node has, without those that another node counts.
 #[derive(Debug, Clone, Copy)]
@@ -25,7 +21,69 @@ pub(crate) struct HeadCount {
 }
 
 impl Host {
-    pub(crate) fn shards(&self) -> impl Iterator<Item = &Shard> {
+    pub(crate) fn summarize(&self, cx: &Context) -> Summary {
+        let tombstones = self.actors.tombstones().len() as u64;
+        Summary {
+            awake: self.awake_count(),
+            actors: self.actor_count(),
+            tombstones: tombstones + self.actors.agenda.sleeping_tombstones(Range::ALL),
+            stopped: self.actors.all_stopped(),
+            treated: self.being_treated().collect(),
+            expects_turns: self.scheduler.expects_results(),
+            runs_effects: self.effects.hold_up_a_drain(),
+            has_caught_up: self.saves_all_for_good && self.caught_up_by.is_some(),
+            next_alarm: self.next_alarm(),
+            unstored: Unstored {
+                writes_since: self.writes.oldest(),
+                ..self.storage.unstored(cx, &self.actors)
+            },
+        }
+    }
+
+    /// The handoffs add their part.
+    pub(crate) fn survey(&self, cx: &Context, log: &Journal) -> Survey {
+        let waiting = self.scheduler.waiting().filter_map(|id| self.actors.get(id));
+        let overloaded = waiting.filter(|slot| slot.usage.is_overloaded());
+        let add = |(actors, inputs), (_, count)| (actors + 1, inputs + u64::from(count));
+        Survey {
+            head_count: self.head_count(),
+            has_saved_all: self.has_saved_all(log),
+            memory: self.storage.memory_status(cx, &self.actors),
+            cpu_us: self.census.cpu_us,
+            hottest: self.census.hottest.clone(),
+            top_actors: self.census.ranking.actors(),
+            overloaded: overloaded.filter_map(|slot| slot.address.clone()).collect(),
+            backlog: self.backlog(),
+            parked: self.parked().fold((0, 0), add),
+            awaits_log: self.has_waiting_results(),
+            waking: self.storage.waking(),
+            unreadable_objects: self.storage.unreadable_objects().collect(),
+            outlived_quarantine: self.ended_lives().map(|(actor, _)| actor.clone()).collect(),
+            moves: Vec::new(),
+            parked_move: None,
+            obstacle: None,
+        }
+    }
+
+    pub(crate) fn report_idle(&self, cx: &Context, log: &mut Journal, range: Range) {
+        self.report_measure(cx, log, range);
+        log.report(HostReport::Idle(self.shard(range.first).expect("it is here").record()));
+    }
+
+    pub(super) fn report_measures(&mut self, cx: &Context, log: &mut Journal) {
+        self.measured = (self.awake_count(), self.actor_count());
+        self.shards().for_each(|shard| self.report_measure(cx, log, shard.record().range));
+    }
+
+    pub(super) fn report_measure(&self, cx: &Context, log: &mut Journal, range: Range) {
+        let few = cx.config.tuning.placement.few_actors as usize;
+        let awake = self.actors.ids(range).take(few + 1).count();
+        let actors = awake.max(self.storage.catalog().count(range)) as u64;
+        let measure = Measure { load: self.load_in(range), has_awake_actors: awake > 0, actors };
+        log.report(HostReport::Measured(range, measure));
+    }
+
+    pub(super) fn shards(&self) -> impl Iterator<Item = &Shard> {
         self.shards.iter()
     }
 
@@ -48,21 +106,16 @@ impl Host {
     }
 
     /// How many actors are here in any form.
-    pub(crate) fn actor_count(&self) -> u64 {
+    pub(super) fn actor_count(&self) -> u64 {
         (self.actors.len() + self.storage.sleepers()) as u64
     }
 
-    /// How many of those have ended.
-    pub(crate) fn tombstone_count(&self) -> u64 {
-        self.actors.tombstones().len() as u64 + self.actors.agenda.sleeping_tombstones(Range::ALL)
-    }
-
-    pub(crate) fn count_in(&self, range: Range) -> u64 {
+    pub(super) fn count_in(&self, range: Range) -> u64 {
         let only_awake = self.actors.within(range).filter(|(_, slot)| !slot.is_in_catalog);
         (self.storage.catalog().count(range) + only_awake.count()) as u64
     }
 
-    pub(crate) fn head_count(&self) -> HeadCount {
+    fn head_count(&self) -> HeadCount {
         let (mut all, mut awake) = (self.actor_count(), self.awake_count());
         let mut tombstones = self.actors.tombstones().len() as u64;
         let mut sleeping = self.actors.agenda.sleeping_tombstones(Range::ALL);
@@ -78,37 +131,13 @@ impl Host {
         HeadCount { actors: all - tombstones, asleep, tombstones }
     }
 
-    /// The actors of this node's shards that can't run.
-    pub(crate) fn stopped(&self) -> impl Iterator<Item = (ActorId, &Stopped)> {
-        self.actors.stopped_in(Range::ALL).filter(|(id, _)| self.shard(*id).is_some())
-    }
-
-    pub(crate) fn is_stopped(&self, actor: ActorId) -> bool {
-        self.actors.stopped(actor).is_some()
-    }
-
-    pub(crate) fn closures(&self) -> &[Closure] {
-        &self.setup.closures
-    }
-
-    /// For each actor in quarantine, the task that it may not run.
-    pub(crate) fn quarantined(&self) -> &Quarantined {
-        &self.setup.quarantined
-    }
-
-    pub(crate) fn next_alarm(&self, cx: &Context) -> Instant {
-        let next = self.actors.agenda.next_alarm(self.storage.takes_timers());
-        next.map_or(Instant::NEVER, |it| cx.clock.when(it))
-    }
-
-    /// Whether more turns will be logged within a moment.
-    pub(crate) fn expects_turns(&self) -> bool {
-        self.scheduler.expects_results()
+    pub(super) fn next_alarm(&self) -> Option<WallTime> {
+        self.actors.agenda.next_alarm(self.storage.takes_timers())
     }
 
     /// Whether [`save_all`](Self::save_all) has reached every actor, and the log has committed
     /// that.
-    pub(crate) fn has_saved_all(&self, log: &Journal) -> bool {
+    fn has_saved_all(&self, log: &Journal) -> bool {
         // Later turns show nothing before their commit, and may never all be committed at once.
         let last = |slot: &Slot| slot.last_batch.min(self.caught_up_by.unwrap_or(slot.last_batch));
         let is_saved = |slot: &Slot| slot.has_caught_up() && last(slot) <= log.committed();
@@ -118,19 +147,13 @@ impl Host {
     }
 
     /// Whether no actor that can run has shown turns which it hasn't logged.
-    pub(crate) fn have_all_caught_up(&self) -> bool {
+    pub(super) fn have_all_caught_up(&self) -> bool {
         let mut slots = self.actors.within(Range::ALL);
         slots.all(|(id, slot)| slot.has_caught_up() || self.actors.stopped(id).is_some())
     }
 
-    /// The actors that have long run without catching up with their mail.
-    pub(crate) fn overloaded(&self) -> std::collections::BTreeSet<&decant_wire::Address> {
-        let slots = self.scheduler.waiting().filter_map(|id| self.actors.get(id));
-        slots.filter(|it| it.usage.is_overloaded()).filter_map(|it| it.address.as_ref()).collect()
-    }
-
     /// How many messages wait for a turn. Of an actor that is with a worker, it knows only what the last visit has left.
-    pub(crate) fn backlog(&self) -> u64 {
+    fn backlog(&self) -> u64 {
         let slots = self.scheduler.waiting().chain(self.actors.blocked_by(Obstacle::Log));
         let waiting = slots.filter_map(|id| self.actors.get(id)).map(|slot| {
             let is_receipt = |it: &&Envelope| {
@@ -148,16 +171,6 @@ impl Host {
         self.moves.load_in(range, &self.census.loads)
     }
 
-    /// The load of the shards that are here or on their way here.
-    pub(crate) fn load(&self) -> Load {
-        let ranges = self.shards().map(|it| it.record().range).chain(self.moves.arriving());
-        ranges.fold(Load::default(), |sum, range| sum + self.load_in(range))
-    }
-
-    pub(crate) fn memory_status(&self, cx: &Context) -> MemoryStatus {
-        self.storage.memory_status(cx, &self.actors)
-    }
-
     pub(crate) fn audit_memory(&self) -> MemoryAudit {
         let counted_bytes = self.storage.used_bytes(&self.actors);
         let fetching = self.actors.blocked_by(Obstacle::Fetching);
@@ -170,32 +183,8 @@ impl Host {
         }
     }
 
-    pub(crate) fn setup(&self) -> &Arc<Setup> {
-        &self.setup
-    }
-
-    /// The shards that the log has committed. One that was handed to another node is among them,
-    /// since that node's cut may be from before the move, unless it is known to have moved on
-    /// again.
-    pub(crate) fn committed_shards(
-        &self,
-        cx: &Context,
-        log: &Journal,
-    ) -> impl Iterator<Item = (Range, Generation)> {
-        let counts = |shard: &&Shard| {
-            let (record, hold) = (shard.record(), shard.hold());
-            let listed = cx.view.shard(record.range.first).map(|it| it.generation);
-            hold <= log.committed() && listed <= Some(record.generation.claimed())
-        };
-        self.shards().filter(counts).map(|shard| (shard.record().range, shard.record().generation))
-    }
-
-    pub(crate) fn departed(&self) -> impl Iterator<Item = (Range, Generation)> {
-        self.moves.departed.iter()
-    }
-
     /// The actors of this node's shards that have parked inputs, and how many each has.
-    pub(crate) fn parked(&self) -> impl Iterator<Item = (ActorId, u32)> {
+    fn parked(&self) -> impl Iterator<Item = (ActorId, u32)> {
         let here = self.shards().filter(|shard| !matches!(shard.gate(), Gate::Handed));
         here.flat_map(|shard| self.actors.agenda.parked(shard.record().range))
     }

@@ -1,14 +1,123 @@
-//! What a host tells the rest of its node.
+//! What a host tells the rest of its node. The node knows nothing else of it.
 
 use std::collections::BTreeSet;
 
-use crate::object_layout::{Item, ObjectId};
+use decant_wire::Address;
 
+use super::HeadCount;
+use super::actors::StoppedActors;
+use crate::api::observed::ActorUse;
+use crate::api::operator::{MemoryStatus, MoveStatus, Parked, Ticket};
+use crate::checkpoints::{Cut, Unstored};
+use crate::cluster::records::ShardRecord;
+use crate::ids::{ActorId, Life, MoveId, NodeId, Range};
+use crate::load::Load;
+use crate::log::ChunkNumber;
+use crate::object_layout::{Extent, Item, ObjectId};
+use crate::peer::handoff::Objection;
+use crate::time::WallTime;
+
+/// The node takes each once the log has all that the host wrote before.
 pub(crate) enum HostReport {
+    /// A shard has arrived, and this chunk has its `Hold`.
+    Opened(ShardRecord, ChunkNumber),
+    /// A shard whose move was undone runs again, under this record.
+    Reopened(ShardRecord),
+    /// No move, split or merge will change this record any more.
+    Idle(ShardRecord),
+    Measured(Range, Measure),
+    /// The load that the last sweep has found, and the actors that are worth a move of their own.
+    Swept(Load, Vec<(ActorId, Load)>),
+    /// The target has taken the offer of this shard.
+    Accepted(Range),
+    Ended(Ended),
+    /// Nothing is left of this shard.
+    Left(Range),
+    /// It has given up a shard that was arriving, and the source may know.
+    Renounced(MoveId, Objection),
+    ArrivalIsOver(MoveId),
+    /// The log has committed a step of the cluster's founding.
+    FoundingStep,
+
+    Cut(Cut),
     /// The images that had changed before the last cut, as they were then.
     Captured(Vec<Item>),
     /// The catalog has the places of the last checkpoint.
     Noted,
     /// The catalog no longer uses some bytes of these objects.
     Released(BTreeSet<ObjectId>),
+    /// For a round of the collector, whose question came by this way.
+    InUse(u64, Vec<NodeId>, InUse),
+
+    /// These lives are in quarantine, and the log has committed their ends.
+    LivesEnded(Vec<(Address, Life)>),
+    Surveyed(Ticket, Box<Survey>),
+}
+
+/// What placement needs to know of a shard.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Measure {
+    pub(crate) load: Load,
+    pub(crate) has_awake_actors: bool,
+    /// At least half of its actors, or else more than `few_actors`. A full count would take long.
+    pub(crate) actors: u64,
+}
+
+/// How a departure turned out.
+pub(crate) struct Ended {
+    pub(crate) range: Range,
+    pub(crate) target: NodeId,
+    pub(crate) result: Result<(), Objection>,
+}
+
+pub(crate) struct InUse {
+    /// How many bytes of each object the catalog uses.
+    pub(crate) objects: Vec<(ObjectId, u64)>,
+    /// The extents that no compaction can upload anew, since some object of their actor is lost or unreadable.
+    pub(crate) unloadable: Vec<(ActorId, Extent)>,
+}
+
+/// What comes with each chunk. All of it is cheap to know.
+#[derive(Default)]
+pub(crate) struct Summary {
+    /// The actors that are in memory, those that are here in any form, and those of them that have ended.
+    pub(crate) awake: u64,
+    pub(crate) actors: u64,
+    pub(crate) tombstones: u64,
+    pub(crate) stopped: StoppedActors,
+    /// The actors with an operator's remedy that has yet to take effect.
+    pub(crate) treated: Vec<ActorId>,
+    /// Whether more turns will be logged within a moment.
+    pub(crate) expects_turns: bool,
+    /// Whether switching the node off now would make an effect run again.
+    pub(crate) runs_effects: bool,
+    /// Whether it saves each turn for good, and no actor that can run has shown turns which it hasn't logged.
+    pub(crate) has_caught_up: bool,
+    pub(crate) next_alarm: Option<WallTime>,
+    pub(crate) unstored: Unstored,
+}
+
+/// What only a status needs.
+pub(crate) struct Survey {
+    pub(crate) head_count: HeadCount,
+    pub(crate) has_saved_all: bool,
+    pub(crate) memory: MemoryStatus,
+    pub(crate) cpu_us: u64,
+    pub(crate) hottest: Vec<(Address, u64)>,
+    pub(crate) top_actors: Vec<ActorUse>,
+    pub(crate) overloaded: BTreeSet<Address>,
+    pub(crate) backlog: u64,
+    /// How many actors have parked inputs, and how many inputs those are.
+    pub(crate) parked: (u64, u64),
+    /// Whether results of visits wait for room in the log.
+    pub(crate) awaits_log: bool,
+    /// How many actors wait for the object store to give their images.
+    pub(crate) waking: usize,
+    pub(crate) unreadable_objects: Vec<String>,
+    /// The actors whose life in quarantine has ended.
+    pub(crate) outlived_quarantine: BTreeSet<Address>,
+    pub(crate) moves: Vec<MoveStatus>,
+    pub(crate) parked_move: Option<Parked>,
+    /// What has long held up a shard that is leaving.
+    pub(crate) obstacle: Option<String>,
 }

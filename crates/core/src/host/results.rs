@@ -80,7 +80,7 @@ fn pop_from<K: Ord, T>(queues: &mut BTreeMap<K, VecDeque<T>>, key: K) -> T {
 }
 
 impl Host {
-    pub(crate) fn has_waiting_results(&self) -> bool {
+    pub(super) fn has_waiting_results(&self) -> bool {
         !self.results.lines.is_empty()
     }
 

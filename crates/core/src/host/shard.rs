@@ -9,7 +9,6 @@ use crate::ids::{ActorId, NodeId, Range};
 use crate::log::{ChunkNumber, Copier};
 use crate::mail::{Envelope, Mail};
 use crate::peer::Traffic;
-use crate::time::Instant;
 
 pub(crate) struct Shard {
     record: ShardRecord,
@@ -19,9 +18,6 @@ pub(crate) struct Shard {
     hold: ChunkNumber,
     /// Present while the shard is copied to the target of a move.
     copier: Option<Box<Copier>>,
-    /// Whether a move, a split or a merge may still change the shard's record.
-    busy: bool,
-    changed_at: Instant,
     /// How many of its moves were called off because its actors had been stopped for too long.
     pub(crate) overlong_pauses: u32,
     /// How many were undone because a live target was late with its claim.
@@ -91,37 +87,23 @@ impl Queue {
 }
 
 impl Shard {
-    pub(super) fn new(record: ShardRecord, hold: ChunkNumber, changed_at: Instant) -> Self {
+    pub(super) fn new(record: ShardRecord, hold: ChunkNumber) -> Self {
         let (gate, copier) = (Gate::Open, None);
-        let (busy, overlong_pauses, late_claims) = Default::default();
-        Self { record, gate, hold, copier, busy, changed_at, overlong_pauses, late_claims }
+        Self { record, gate, hold, copier, overlong_pauses: 0, late_claims: 0 }
     }
 
     pub(crate) fn record(&self) -> ShardRecord {
         self.record
     }
 
-    /// Whether a move, a split or a merge may begin.
-    pub(crate) fn is_idle(&self) -> bool {
-        !self.busy
-    }
-
-    /// When it came here, or was last split or merged.
-    pub(crate) fn changed_at(&self) -> Instant {
-        self.changed_at
-    }
-
-    pub(crate) fn reserve(&mut self) {
-        assert!(!std::mem::replace(&mut self.busy, true), "{:?} is reserved twice", self.record);
-    }
-
-    pub(crate) fn release(&mut self) {
-        self.busy = false;
-    }
-
     /// Notes that the shard's directory record no longer refers to the node that it came from.
-    pub(crate) fn settle(&mut self) {
-        (self.record.source, self.busy) = (None, false);
+    pub(super) fn settle(&mut self) {
+        self.record.source = None;
+    }
+
+    /// Whether it is in no move, as its source or as its target.
+    pub(super) fn is_idle(&self) -> bool {
+        matches!(self.gate, Gate::Open) && self.copier.is_none() && self.record.source.is_none()
     }
 
     pub(super) fn takes_turns(&self) -> bool {
@@ -167,9 +149,8 @@ impl Shard {
         }
     }
 
-    /// Reserves the shard for a move, and starts to copy it.
+    /// Starts to copy the shard for a move.
     pub(super) fn begin_copy(&mut self) {
-        self.reserve();
         self.copier = Some(Box::new(Copier::new(self.record.range)));
     }
 
@@ -212,13 +193,13 @@ impl Shard {
     }
 
     /// Goes on under `record`, and returns the mail that was queued.
-    pub(super) fn reopen(&mut self, record: ShardRecord, now: Instant) -> Queue {
+    pub(super) fn reopen(&mut self, record: ShardRecord) -> Queue {
         assert!(
             record.generation >= self.record.generation,
             "{record:?} follows {:?}",
             self.record
         );
-        (self.record, self.copier, self.changed_at) = (record, None, now);
+        (self.record, self.copier) = (record, None);
         self.change_gate(Gate::Open)
     }
 

@@ -71,6 +71,10 @@ impl Uncommitted {
         self.0.push_back((log.join(chunk), number));
     }
 
+    pub(crate) fn contains(&self, chunk: ChunkNumber) -> bool {
+        self.0.front().is_some_and(|(_, oldest)| *oldest <= chunk)
+    }
+
     pub(crate) fn poll_commit(&mut self, log: &Log) -> Option<Commit> {
         let count = self.0.partition_point(|(batch, _)| *batch <= log.committed());
         let (batch, chunk) = self.0.drain(..count).next_back()?;

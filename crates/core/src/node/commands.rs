@@ -10,6 +10,7 @@ use crate::api::orders::Order;
 use crate::api::tuning::limits::LONGEST_DEADLINE;
 use crate::api::tuning::operator::LONGEST_ORDER;
 use crate::driver::Action;
+use crate::hosts::HostOrder;
 use crate::load::Deadline;
 
 impl Node {
@@ -20,7 +21,7 @@ impl Node {
     }
 
     fn set_hold_point(&mut self, phase: Option<Phase>) {
-        self.handoffs.holds.set(phase);
+        self.hosts.order(&mut self.cx, HostOrder::HoldPoint(phase));
         self.doors.holds.set(phase);
     }
 
@@ -33,7 +34,12 @@ impl Node {
     ) -> Result<Option<Reply>, Refusal> {
         let cx = &mut self.cx;
         match command {
-            Command::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
+            Command::Status => {
+                self.hosts.order(cx, HostOrder::Survey(ticket));
+                self.hosts.hear(cx, &mut self.log);
+                self.answer_surveys();
+                return Ok(None);
+            }
             Command::Cluster => {
                 return Ok(Some(Reply::Cluster(status::cluster(cx, !self.membership.is_joined()))));
             }
@@ -52,7 +58,7 @@ impl Node {
             Command::Unpark => self.set_hold_point(None),
             Command::SaveAll => {
                 self.is_stopping = true;
-                self.host.save_all();
+                self.hosts.order(cx, HostOrder::SaveAll);
             }
             Command::Stop { .. } if self.began_with_replicas && !self.membership.is_joined() => {
                 return Err(Refusal::NotReady);
@@ -70,15 +76,15 @@ impl Node {
             }
             Command::Where(actors) => return Ok(Some(cx.locate(actors))),
             Command::ListActors(request) => {
-                self.host.list(cx, ticket, request);
+                self.hosts.order(cx, HostOrder::List(ticket, request));
                 return Ok(None);
             }
             Command::ShowActor(actor) => {
-                self.host.show(cx, ticket, &actor);
+                self.hosts.order(cx, HostOrder::Show(ticket, actor));
                 return Ok(None);
             }
             Command::PeekAtActor(actor) => {
-                self.host.peek_at(cx, ticket, &actor);
+                self.hosts.order(cx, HostOrder::Peek(ticket, actor));
                 return Ok(None);
             }
             Command::Treat(..)
@@ -90,17 +96,13 @@ impl Node {
                 return Err(Refusal::ExpiresTooLate);
             }
             Command::Treat(actor, remedy) => {
-                self.host.treat(cx, ticket, &actor, OrderedRemedy { remedy, order });
+                let remedy = Box::new(OrderedRemedy { remedy, order });
+                self.hosts.order(cx, HostOrder::Treat(ticket, actor, remedy));
                 return Ok(None);
             }
             Command::Backup(step) => {
                 if let BackupOrder::Cut(number) = step {
-                    self.backup.cut(
-                        cx,
-                        (&self.log, &self.chain),
-                        (&self.host, &self.journal),
-                        number,
-                    );
+                    self.backup.cut(cx, (&self.log, &self.chain, &self.hosts), number);
                 }
                 let status = self.backup.obey(cx, step, order.map(|it| it.id));
                 self.placement.drain.note_backup(cx, self.backup.needs_log());
@@ -124,8 +126,8 @@ impl Node {
             Command::SetClock => return self.clock_writes.set_clock(cx, ticket),
             Command::AcceptStore => {
                 self.proof.accept_store(cx);
-                self.checkpoints.forget_index();
-                self.host.store_all_anew();
+                self.hosts.checkpoints.forget_index();
+                self.hosts.order(cx, HostOrder::StoreAllAnew);
             }
             Command::FinishUpgrade => {
                 self.finish_upgrade(ticket);

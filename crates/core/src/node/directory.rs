@@ -7,6 +7,7 @@ use crate::cluster::view::Changes;
 use crate::cold_storage::Collector;
 use crate::context::Facts;
 use crate::driver::{Action, RestartReason};
+use crate::hosts::HostOrder;
 use crate::ids::NodeId;
 use crate::peer::partition::Instruction;
 
@@ -76,19 +77,20 @@ impl Node {
             self.partitions.tell_all(Instruction::Died(changes.died.clone()));
         }
         if !changes.joined.is_empty() || !changes.died.is_empty() {
-            self.host.follow_members(cx, &changes.died);
+            self.hosts.order(cx, HostOrder::Members(changes.died.clone()));
         }
         if cx.view.address_key() != key && cx.view.is_founded() {
-            self.host.change_setup(|setup| setup.key = cx.view.address_key());
+            let key = cx.view.address_key();
+            self.hosts.change_setup(cx, |setup| setup.key = key);
         }
         if !changes.died.is_empty() && !self.stop.as_ref().is_some_and(Stop::is_general) {
             self.recovery.review(cx, &self.liveness);
         }
-        self.quarantines.follow(cx, &mut self.host, &changes);
+        self.quarantines.follow(cx, &mut self.hosts, &changes);
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         self.update_links(changes.joined, changes.died);
         if changes.members {
-            self.host.follow_releases(&self.cx);
+            self.hosts.order(&mut self.cx, HostOrder::Releases);
             self.review_sick_nodes();
             self.relays.follow_members(&mut self.cx);
         }

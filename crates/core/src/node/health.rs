@@ -69,7 +69,7 @@ impl Node {
     }
 
     fn check_up(&mut self, stretch: f64) {
-        let Self { cx, host, checkup, .. } = self;
+        let Self { cx, hosts, checkup, .. } = self;
         let (network, peers) = self.liveness.end_round(cx);
         let now = cx.now.instant;
         let others = Vitals {
@@ -86,8 +86,8 @@ impl Node {
             let doubt = || Traffic::Proof(ProofMessage::Doubt);
             self.liveness.neighbours().for_each(|node| cx.send(node, doubt()));
         }
-        let is_crowded = host.load().cpu as f64 > Load::capacity(&cx.config).cpu as f64 * CROWDED;
-        let is_hot = is_crowded || host.census.loads.heavy().any(|(_, it)| it.cpu >= MOVES_ALONE);
+        let is_crowded = hosts.load().cpu as f64 > Load::capacity(&cx.config).cpu as f64 * CROWDED;
+        let is_hot = is_crowded || hosts.heavy().any(|(_, it)| it.cpu >= MOVES_ALONE);
         let was_sick = checkup.is_sick();
         checkup.judge(&mine, &peers, is_hot);
         cx.store.is_lacking = checkup.is_sick()
@@ -110,12 +110,12 @@ impl Node {
         // store, and its actors can't go on without that. So they may also crowd the others.
         let (needed, fullest) =
             if self.checkup.lacks_the_store() { (1, 1.0) } else { (cx.config.replicas, CROWDED) };
-        let refusal = Drain::refusal_unless(cx, self.host.awake_count(), needed, false);
+        let refusal = Drain::refusal_unless(cx, self.hosts.summary().awake, needed, false);
         cx.config.self_emptying
             && (has_begun || !cx.is_cordoned())
             && well_peers(cx).count() >= needed
             && !matches!(refusal, Some(Refusal::NoRoom(_)))
-            && (has_begun || have_capacity_for(cx, self.host.load(), fullest))
+            && (has_begun || have_capacity_for(cx, self.hosts.load(), fullest))
     }
 
     /// Tells the driver which nodes are sick, if that has changed.

@@ -12,9 +12,9 @@ use crate::cluster::upgrade;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::RestartReason;
-use crate::host::{Host, Journal, Queue};
+use crate::hosts::{Founding, HostOrder, Hosts};
 use crate::ids::{AddressKey, Generation, Range};
-use crate::log::{Chain, ChunkNumber, Record};
+use crate::log::{Chain, Log};
 use crate::placement::Drain;
 use crate::time::Instant;
 
@@ -32,7 +32,7 @@ pub(crate) enum Membership {
     /// The backup can't be read, for this reason.
     Unrestorable(DataError),
     /// The log must hold the first shard before the directory may say so.
-    Logging(ChunkNumber, Origin),
+    Logging(Origin),
     Founding(Write, Origin),
     Founded,
     Joined,
@@ -69,9 +69,9 @@ impl Origin {
         }
     }
 
-    fn log(self, log: &mut Journal) -> Membership {
-        let hold = Record::Hold { range: Range::ALL, generation: self.generation };
-        Membership::Logging(log.append(&hold), self)
+    fn log(self, cx: &mut Context, hosts: &mut Hosts) -> Membership {
+        hosts.log_founding(cx, Founding::Hold(self.generation));
+        Membership::Logging(self)
     }
 }
 
@@ -109,8 +109,8 @@ impl Membership {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        (log, chain): (&mut Journal, &Chain),
-        host: &mut Host,
+        (log, chain): (&Log, &Chain),
+        hosts: &mut Hosts,
         drain: &mut Drain,
     ) {
         let waiting = Self::Waiting(cx.now.instant);
@@ -153,21 +153,21 @@ impl Membership {
                     Some(it) => {
                         Self::Restoring(Box::new(Restore::new(&it)), Origin::restored(cx, &it))
                     }
-                    None => Origin::empty(cx).log(log),
+                    None => Origin::empty(cx).log(cx, hosts),
                 }
             }
-            Self::Restoring(ref mut restore, origin) => match restore.advance(cx, log, host) {
+            Self::Restoring(ref mut restore, origin) => match restore.advance(cx, hosts) {
                 Ok(false) => return,
-                Ok(true) => origin.log(log),
+                Ok(true) => origin.log(cx, hosts),
                 // Another node was quicker, and the indexes have been collected since.
                 Err(_) if cx.view.is_founded() => {
-                    host.turn_away(cx, log, Range::ALL);
+                    hosts.log_founding(cx, Founding::GiveUp);
                     waiting
                 }
                 Err(why) => Self::unrestorable(cx, why),
             },
             // A node that stops before the founding throws its disk away, so all replicas must still live.
-            Self::Logging(index, origin) if log.committed() >= index => {
+            Self::Logging(origin) if hosts.has_logged_founding() => {
                 let replica_nodes =
                     BTreeMap::from_iter(chain.replica_nodes().map(|it| (it.id, &it.name)));
                 if replica_nodes.keys().any(|it| cx.view.is_dead(*it)) && !cx.view.is_founded() {
@@ -186,12 +186,12 @@ impl Membership {
             Self::Founding(write, origin) => match cx.writes.verdict(write) {
                 None => return,
                 Some(Verdict::Won) => {
-                    host.change_setup(|setup| setup.key = origin.key);
-                    host.open(cx, log, (origin.shard(cx), log.committed()), Queue::default());
+                    hosts.change_setup(cx, |setup| setup.key = origin.key);
+                    hosts.order(cx, HostOrder::Found(origin.shard(cx)));
                     Self::Founded
                 }
                 Some(Verdict::Lost(_)) => {
-                    host.turn_away(cx, log, Range::ALL);
+                    hosts.log_founding(cx, Founding::GiveUp);
                     waiting
                 }
             },

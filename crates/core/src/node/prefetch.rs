@@ -13,7 +13,7 @@ impl Node {
             return;
         }
         self.gateway.if_here().inspect(|it| it.prefetch(events));
-        self.host.prefetch_reports(events.iter().filter_map(|event| match event {
+        self.hosts.peek().prefetch_reports(events.iter().filter_map(|event| match event {
             Event::Done(Done { id, result: JobResult::Visit(report) }) => Some((*id, &**report)),
             _ => None,
         }));
@@ -24,7 +24,7 @@ impl Node {
     }
 
     pub(super) fn prefetch_traffic<'a>(&self, traffic: impl Iterator<Item = &'a Traffic>) {
-        self.host.prefetch_slots(traffic.filter_map(|traffic| match traffic {
+        self.hosts.peek().prefetch_slots(traffic.filter_map(|traffic| match traffic {
             Traffic::ToActor(envelope) => Some(envelope.to),
             _ => None,
         }));

@@ -19,7 +19,7 @@ use crate::cluster::view::{Member, View};
 use crate::cluster::writes::Write;
 use crate::context::Context;
 use crate::driver::{Action, RestartReason};
-use crate::host::Host;
+use crate::hosts::{HostOrder, Hosts};
 use crate::ids::Index;
 use crate::log::{Log, Record};
 use crate::stop_record::{LastCheckpoint, StopRecord};
@@ -69,7 +69,7 @@ impl Stop {
     }
 
     /// Takes the steps that depend on all members or all actors.
-    pub(super) fn tick(&mut self, cx: &mut Context, host: &mut Host, may_have_shards: bool) {
+    pub(super) fn tick(&mut self, cx: &mut Context, hosts: &mut Hosts, may_have_shards: bool) {
         // It can't declare itself dead, but no founding has been committed by its disk.
         if !cx.view.reachable && !cx.view.is_founded() && !may_have_shards {
             return cx.end_run(Action::Exit);
@@ -89,12 +89,12 @@ impl Stop {
                     Step::Recovering
                 } else {
                     cx.notice(Notice::Info("all nodes stop, so this one saves its actors".into()));
-                    host.save_all();
+                    hosts.order(cx, HostOrder::SaveAll);
                     self.deadline = self.deadline.max(cx.after(TIME_FOR_LAST_CHECKPOINTS));
                     Step::CatchingUp
                 }
             }
-            Step::CatchingUp if host.have_all_caught_up() => Step::Cutting,
+            Step::CatchingUp if hosts.summary().has_caught_up => Step::Cutting,
             Step::Waiting if records(&cx.view).all(|it| it != Some(StopRecord::Told)) => leave(cx),
             _ => return,
         };

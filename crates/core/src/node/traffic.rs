@@ -6,11 +6,10 @@ use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::cluster::routes::Change;
 use crate::cold_storage::delegates;
 use crate::detours;
-use crate::handoff::Parts;
+use crate::hosts::HostOrder;
 use crate::ids::{NodeId, Range};
 use crate::load::{Load, LoadMessage, Report};
 use crate::log::Proxy;
-use crate::mail::{Mail, SessionMail};
 use crate::partitions::Sequel;
 use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
@@ -45,33 +44,14 @@ impl Node {
     fn reroute(&mut self, range: Range, change: Change) {
         self.cx.waits.forget(range);
         self.partitions.reroute(&self.cx, range, change);
-        self.host.reroute(&mut self.cx, &mut self.journal, range);
+        self.hosts.order(&mut self.cx, HostOrder::Reroute(range));
     }
 
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
-        let Self { cx, log, journal, host, .. } = self;
+        let Self { cx, log, hosts, .. } = self;
         cx.meter.mail += u64::from(matches!(traffic, Traffic::ToGateway(_)));
         match traffic {
-            Traffic::ToActor(envelope) => {
-                let is_behind = cx.overload.is_behind(cx.now.instant) || !log.has_lease(cx);
-                if is_behind
-                    && (host.holds_much_mail(cx) || cx.overload.puts_mail_off(cx.now.instant))
-                    && matches!(envelope.mail, Mail::Session(.., SessionMail::Send { .. }))
-                    && cx.overload.told.insert(envelope.via)
-                {
-                    cx.send(envelope.via, Traffic::Load(LoadMessage::Behind));
-                }
-                let stray =
-                    host.receive(cx, journal, envelope).and_then(|it| self.handoffs.receive(it));
-                let Some(stray) = stray else { return };
-                cx.redirect(&stray);
-                // Nobody would send this again. Each hop is by a newer route, so it can't go in circles.
-                let has_moved =
-                    cx.routes.get(stray.to).is_some_and(|it| it.generation > stray.generation);
-                if has_moved && !stray.mail.is_kept_by_its_sender() {
-                    cx.post(stray.to, stray.mail);
-                }
-            }
+            Traffic::ToActor(envelope) => hosts.receive(cx, envelope),
             Traffic::ToGateway(dispatch) => self.partitions.dispatch(dispatch),
             Traffic::Probe(message) => {
                 self.partitions.handle_probe(cx, from, message, self.doors.moves_sockets());
@@ -92,28 +72,30 @@ impl Node {
                 self.partitions.ask(Question::Attached, Sequel::Send(from, heard));
             }
             Traffic::Announcement(Announcement::Digest(round, channels)) => {
-                host.take_digest(cx, (from, round), channels)
+                hosts.order(cx, HostOrder::Digest(from, round, channels))
             }
             Traffic::Announcement(Announcement::Digested(round, others)) => {
                 self.partitions.take_digested(round, others)
             }
             Traffic::Announcement(Announcement::Coming(round)) => {
-                host.take_answer_to_announcement(cx, from, round, false)
+                hosts.order(cx, HostOrder::Answered { from, round, is_final: false })
             }
             Traffic::Announcement(Announcement::Heard(round)) => {
-                host.take_answer_to_announcement(cx, from, round, true)
+                hosts.order(cx, HostOrder::Answered { from, round, is_final: true })
             }
             Traffic::Announcement(Announcement::Echo(round)) => {
                 let echoed = Traffic::Announcement(Announcement::Echoed(round));
                 self.partitions.ask(Question::Reached, Sequel::Send(from, echoed))
             }
-            Traffic::Announcement(Announcement::Echoed(round)) => host.hear_echo(cx, from, round),
+            Traffic::Announcement(Announcement::Echoed(round)) => {
+                hosts.order(cx, HostOrder::Echoed(from, round))
+            }
             Traffic::Announcement(Announcement::Waiting(shards)) => {
                 for (actor, used) in shards {
                     let Some(route) = cx.routes.get(actor) else { continue };
                     // This node may have yet to hear that its claim has won.
                     if route.owner == cx.me.id || route.generation < used {
-                        host.note_caller(cx, from);
+                        hosts.order(cx, HostOrder::Caller(from));
                     }
                     if route.generation > used {
                         cx.send(from, Traffic::Redirect(route, None));
@@ -132,7 +114,7 @@ impl Node {
                 self.chain.hear_replica(cx, from);
                 self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
                 log.handle(cx, from, segment, message);
-                self.tell_host_of_log();
+                hosts.tell_of_log(cx, log);
             }
             Traffic::Committed(writer, batch) => self.replica.witness(cx, writer, batch),
             Traffic::Renewed(segment, until) => log.take_renewal(segment, Instant(until)),
@@ -149,23 +131,12 @@ impl Node {
             Traffic::Garbage(message) => self.handle_garbage(message),
             Traffic::ToSource(id, message) => {
                 self.recovery.handle_at_source(cx, id, &message);
-                self.handoffs.handle_at_source(
-                    &mut Parts { cx, log: journal, host },
-                    from,
-                    id,
-                    &message,
-                );
+                hosts.order(cx, HostOrder::ToSource(from, id, message));
             }
             Traffic::ToTarget(id, message) => {
                 let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
                 let is_offer = matches!(message, ToTarget::Offer(_));
-                self.handoffs.handle_at_target(
-                    &mut Parts { cx, log: journal, host },
-                    ready,
-                    from,
-                    id,
-                    message,
-                );
+                hosts.handle_at_target(cx, (log, ready), (from, id), message);
                 if is_offer {
                     self.report_load(from);
                 }
@@ -208,9 +179,9 @@ impl Node {
             Traffic::Proxy(ProxyMessage::Avoid(nodes)) => self.proxy.avoid(from, nodes),
             Traffic::Proxy(ProxyMessage::Run(id, txn)) => self.proxy.run(cx, from, id, txn),
             Traffic::Proxy(ProxyMessage::IsBack(record)) => Proxy::tell_if_back(cx, from, record),
-            Traffic::Proxy(ProxyMessage::Back { record, is_interrupted }) => self
-                .handoffs
-                .take_back(&mut Parts { cx, log: journal, host }, record, is_interrupted),
+            Traffic::Proxy(ProxyMessage::Back { record, is_interrupted }) => {
+                hosts.order(cx, HostOrder::TakeBack { record, is_interrupted })
+            }
             Traffic::Proxy(ProxyMessage::Outcome(id, outcome)) => {
                 self.handle_directory(DirectoryEvent::Outcome(id, outcome));
             }
@@ -218,7 +189,7 @@ impl Node {
     }
 
     fn handle_garbage(&mut self, message: GarbageMessage) {
-        let (me, Self { cx, collector, .. }) = (self.cx.me.id, &mut *self);
+        let (me, Self { cx, log, hosts, collector, .. }) = (self.cx.me.id, self);
         match message {
             GarbageMessage::Answer { way, member, answer } if way.is_empty() => {
                 collector.handle(member, answer)
@@ -231,15 +202,13 @@ impl Node {
                 if let (GarbageQuestion::Collect(_), Some(first)) = (&question, way.first()) {
                     collector.note_round(cx, *first);
                 }
-                if let Some(answer) = self.answer_collector(question) {
-                    delegates::answer(&mut self.cx, way, me, answer);
-                }
+                hosts.answer_collector(cx, log, way, question);
             }
         }
     }
 
     fn report_load(&mut self, to: NodeId) {
-        let (load, capacity) = (self.host.load(), Load::capacity(&self.cx.config));
+        let (load, capacity) = (self.hosts.load(), Load::capacity(&self.cx.config));
         let (connections, max_connections) =
             (self.partitions.connection_count(), self.cx.config.max_connections);
         let report = Report { load, capacity, connections, max_connections };

@@ -19,8 +19,8 @@ use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
 use crate::context::Context;
-use crate::handoff::{Ended, Handoffs};
-use crate::host::{Host, Shard};
+use crate::host::Ended;
+use crate::hosts::{Hosts, Shard};
 use crate::ids::{ActorId, NodeId, Range};
 use crate::load::{Cargo, Load};
 use crate::peer::handoff::{Objection, Purpose};
@@ -89,12 +89,7 @@ fn is_within(view: &View, units: f64, gives: impl Fn(&Identity) -> bool) -> bool
 }
 
 impl Balancer {
-    pub(super) fn next(
-        &mut self,
-        cx: &mut Context,
-        host: &Host,
-        handoffs: &Handoffs,
-    ) -> Option<Choice> {
+    pub(super) fn next(&mut self, cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
         let active = cx.view.totals.active;
         if active == self.active && !cx.is_past(self.next_look) {
             return None;
@@ -111,21 +106,21 @@ impl Balancer {
             || !cx.is_past(self.calm_from)
             || cx.drains.may_go_on(cx.now.instant)
         {
-            return merge(cx, host);
+            return merge(cx, hosts);
         }
         let may_offer = cx.is_past(self.next_offer);
-        if may_offer && let Some(choice) = canary::next(cx, host, handoffs, &mut self.unwanted) {
+        if may_offer && let Some(choice) = canary::next(cx, hosts, &mut self.unwanted) {
             return Some(choice);
         }
         if !is_within(&cx.view, SHARE_TOLERANCE, |_| true) {
-            let shared = may_offer.then(|| share_out(cx, host, handoffs, &mut self.unwanted));
+            let shared = may_offer.then(|| share_out(cx, hosts, &mut self.unwanted));
             // Shares stay uneven for good if a node is at its `max_actors`.
-            return shared.flatten().or_else(|| self.heavy.next(cx, host, handoffs));
+            return shared.flatten().or_else(|| self.heavy.next(cx, hosts));
         }
         self.refusals = 0;
-        let heavy = self.heavy.next(cx, host, handoffs);
+        let heavy = self.heavy.next(cx, hosts);
         let choice =
-            heavy.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host, may_offer));
+            heavy.or_else(|| merge(cx, hosts)).or_else(|| return_stray(cx, hosts, may_offer));
         if choice.is_none() && canary::are_settled(&cx.view, |_| true) {
             (self.unwanted, self.unwanted_in_a_row) = (Vec::new(), 0);
             self.next_look = cx.after(cx.config.tuning.placement.survey_every);
@@ -175,14 +170,9 @@ impl Balancer {
 }
 
 /// Gives part of this node's surplus to the emptiest node.
-fn share_out(
-    cx: &mut Context,
-    host: &Host,
-    handoffs: &Handoffs,
-    unwanted: &mut Vec<Range>,
-) -> Option<Choice> {
+fn share_out(cx: &mut Context, hosts: &Hosts, unwanted: &mut Vec<Range>) -> Option<Choice> {
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
-    let idle = host.shards().filter(|shard| shard.is_idle());
+    let idle = hosts.shards().filter(|shard| shard.is_idle());
     let mine = idle.map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
     if mine < NOTHING / LENIENCE {
         return None;
@@ -201,7 +191,7 @@ fn share_out(
     {
         return None;
     }
-    let promised = handoffs.promised(cx);
+    let promised = hosts.promised(cx);
     let target = placer::pick_by_share(cx, promised.iter().copied(), relieves(&cx.me))?;
     let (shares, taker) = (Shares::of(&cx.view), cx.view.member(target).filter(|it| it.is_well())?);
     let theirs = placer::surplus_with(&shares, taker.identity(), &promised);
@@ -214,7 +204,7 @@ fn share_out(
     let count = ((mine / wanted) as usize)
         .min(lacks.iter().filter(|it| *it * unit * OVERSIZE >= wanted).count());
     let purpose = Purpose::Balance(shares.due(taker.identity()) + allowed);
-    give(host, unwanted, Piece { wanted, largest, count }, target, purpose)
+    give(hosts, unwanted, Piece { wanted, largest, count }, target, purpose)
 }
 
 /// The shares of what a node is about to give away.
@@ -235,18 +225,18 @@ impl Piece {
 
 /// Moves a shard that is such a piece, or first splits one off. The `unwanted` are offered again once no other is left.
 pub(super) fn give(
-    host: &Host,
+    hosts: &Hosts,
     unwanted: &mut Vec<Range>,
     piece: Piece,
     target: NodeId,
     purpose: Purpose,
 ) -> Option<Choice> {
     let Piece { wanted, largest, count } = piece;
-    if host.shards().all(|shard| unwanted.contains(&shard.record().range)) {
+    if hosts.shards().all(|shard| unwanted.contains(&shard.record().range)) {
         unwanted.clear();
     }
     let may_go = |shard: &&Shard| shard.is_idle() && !unwanted.contains(&shard.record().range);
-    let idle = || host.shards().filter(may_go).map(|shard| shard.record());
+    let idle = || hosts.shards().filter(may_go).map(|shard| shard.record());
     let by_share = |a: &ShardRecord, b: &ShardRecord| a.range.share().total_cmp(&b.range.share());
     let fitting = idle().filter(|shard| shard.range.share() <= largest).max_by(by_share);
     let larger = idle().filter(|shard| shard.range.share() > largest).min_by(by_share);
@@ -271,8 +261,8 @@ fn is_stale(cx: &Context, shard: &Shard) -> bool {
     shard.is_idle() && cx.is_past(shard.changed_at() + cx.config.tuning.placement.merge_after)
 }
 
-fn merge(cx: &Context, host: &Host) -> Option<Choice> {
-    let stale = || host.shards().filter(|shard| is_stale(cx, shard)).map(|shard| shard.record());
+fn merge(cx: &Context, hosts: &Hosts) -> Option<Choice> {
+    let stale = || hosts.shards().filter(|shard| is_stale(cx, shard)).map(|shard| shard.record());
     let (low, high) =
         stale().zip(stale().skip(1)).find(|(low, high)| low.range.precedes(high.range))?;
     let range = Range { first: low.range.first, last: high.range.last };
@@ -285,17 +275,14 @@ fn merge(cx: &Context, host: &Host) -> Option<Choice> {
 
 /// Sends the shard of a lone actor back to its neighbour, to be merged there, if the actor has ended. One that lives
 /// may be here on purpose, so it goes only if it is light, and one of many.
-fn return_stray(cx: &Context, host: &Host, may_offer: bool) -> Option<Choice> {
-    let lone = || host.shards().filter(|it| it.record().range.first == it.record().range.last);
+fn return_stray(cx: &Context, hosts: &Hosts, may_offer: bool) -> Option<Choice> {
+    let lone = || hosts.shards().filter(|it| it.record().range.first == it.record().range.last);
     let are_many = may_offer && lone().nth(MOST_STRAYS).is_some();
-    let has_no_cause = |actor| {
-        let load = host.load_in(Range::only(actor));
-        load.cpu < HOT && !load.is_large(Load::capacity(&cx.config)) && !host.is_stopped(actor)
+    let has_no_cause = |shard: &Shard| {
+        let (actor, load) = (shard.record().range.first, shard.measure.load);
+        load.cpu < HOT && !load.is_large(Load::capacity(&cx.config)) && !hosts.is_stopped(actor)
     };
-    let strays = lone().filter(|it| {
-        let range = it.record().range;
-        host.count_in(range) == 0 || (are_many && has_no_cause(range.first))
-    });
+    let strays = lone().filter(|it| it.measure.actors == 0 || (are_many && has_no_cause(it)));
     strays.filter(|shard| is_stale(cx, shard)).find_map(|shard| {
         let range = shard.record().range;
         let neighbour =

@@ -11,8 +11,7 @@ use crate::api::tuning::placement::{NOTHING, OVERSIZE, SHORTFALL};
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
 use crate::context::Context;
-use crate::handoff::Handoffs;
-use crate::host::Host;
+use crate::hosts::Hosts;
 use crate::ids::Range;
 use crate::load::Cargo;
 use crate::peer::handoff::Purpose;
@@ -47,27 +46,22 @@ fn must_give(view: &View, shares: &Shares, canary: &Identity) -> bool {
 }
 
 /// This node's next step towards giving each canary its share, if it has one to take.
-pub(super) fn next(
-    cx: &mut Context,
-    host: &Host,
-    handoffs: &Handoffs,
-    unwanted: &mut Vec<Range>,
-) -> Option<Choice> {
-    if handoffs.departing().next().is_some() || canaries(&cx.view).next().is_none() {
+pub(super) fn next(cx: &mut Context, hosts: &Hosts, unwanted: &mut Vec<Range>) -> Option<Choice> {
+    if hosts.departing().next().is_some() || canaries(&cx.view).next().is_none() {
         return None;
     }
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
     if cx.me.canary_share().is_some() {
         must_give(&cx.view, &shares, &cx.me).then_some(())?;
         let target = placer::pick_by_share(cx, std::iter::empty(), takes_from(&cx.me))?;
-        return balance::give(host, unwanted, Piece::about(unit), target, Purpose::Required);
+        return balance::give(hosts, unwanted, Piece::about(unit), target, Purpose::Required);
     }
     let is_mine = |it: &&Identity| giver(&cx.view, &shares, it).is_some_and(|it| it.id == cx.me.id);
     let is_willing = |it: &&Identity| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant);
     let canary = canaries(&cx.view).filter(is_mine).find(is_willing)?;
     let wanted = (-shares.surplus(canary) * 0.99 / OVERSIZE).min(unit);
     balance::give(
-        host,
+        hosts,
         unwanted,
         Piece::about(wanted),
         canary.id,

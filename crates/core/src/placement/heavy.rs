@@ -8,8 +8,7 @@
 use super::{Choice, relieves};
 use crate::api::tuning::usage::{GAIN, UNEVEN_AGAIN_FOR, UNEVEN_FOR};
 use crate::context::Context;
-use crate::handoff::Handoffs;
-use crate::host::Host;
+use crate::hosts::Hosts;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::load::{Cargo, Load};
 use crate::peer::handoff::Purpose;
@@ -23,25 +22,20 @@ pub(super) struct HeavyActors {
 }
 
 impl HeavyActors {
-    pub(super) fn next(
-        &mut self,
-        cx: &Context,
-        host: &Host,
-        handoffs: &Handoffs,
-    ) -> Option<Choice> {
-        let mine = host.load().fullness(Load::capacity(&cx.config));
-        let Some((actor, target)) = best_move(cx, host, mine) else {
+    pub(super) fn next(&mut self, cx: &Context, hosts: &Hosts) -> Option<Choice> {
+        let mine = hosts.load().fullness(Load::capacity(&cx.config));
+        let Some((actor, target)) = best_move(cx, hosts, mine) else {
             *self = Self::default();
             return None;
         };
         let due = self.due.get_or_insert(cx.after(UNEVEN_FOR));
-        if handoffs.departing().next().is_some() {
+        if hosts.departing().next().is_some() {
             *due = cx.after(UNEVEN_AGAIN_FOR).max(*due);
         }
         if !cx.is_past(*due) {
             return None;
         }
-        let shard = host.shard(actor).filter(|it| it.is_idle())?.record();
+        let shard = hosts.shard(actor).filter(|it| it.is_idle())?.record();
         let range = Range::only(actor);
         if shard.range != range {
             return Some(Choice::isolate(shard, actor));
@@ -52,17 +46,17 @@ impl HeavyActors {
 }
 
 /// The heavy actors that are still here, and whose leaving would make this node less full.
-pub(super) fn candidates(cx: &Context, host: &Host) -> impl Iterator<Item = (ActorId, Load)> {
-    let (all, capacity) = (host.load(), Load::capacity(&cx.config));
-    host.census.loads.heavy().filter(move |(actor, load)| {
-        host.shard(*actor).is_some() && (all - *load).fullness(capacity) < all.fullness(capacity)
+pub(super) fn candidates(cx: &Context, hosts: &Hosts) -> impl Iterator<Item = (ActorId, Load)> {
+    let (all, capacity) = (hosts.load(), Load::capacity(&cx.config));
+    hosts.heavy().filter(move |(actor, load)| {
+        hosts.shard(*actor).is_some() && (all - *load).fullness(capacity) < all.fullness(capacity)
     })
 }
 
 /// The move that evens things out most. It is better not to leave the target fuller than this node.
-fn best_move(cx: &Context, host: &Host, mine: f64) -> Option<(ActorId, NodeId)> {
-    let (all, capacity, takes) = (host.load(), Load::capacity(&cx.config), relieves(&cx.me));
-    let moves = candidates(cx, host).filter_map(|(actor, load)| {
+fn best_move(cx: &Context, hosts: &Hosts, mine: f64) -> Option<(ActorId, NodeId)> {
+    let (all, capacity, takes) = (hosts.load(), Load::capacity(&cx.config), relieves(&cx.me));
+    let moves = candidates(cx, hosts).filter_map(|(actor, load)| {
         let (target, theirs) =
             placer::cheapest(cx, Cargo::HeavyActor, &takes, |_, it| it.fullness_with(load))?;
         let left = (all - load).fullness(capacity);

@@ -10,8 +10,8 @@ use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
 use crate::context::Context;
-use crate::handoff::Handoffs;
-use crate::host::Host;
+use crate::host::Measure;
+use crate::hosts::Hosts;
 use crate::ids::{NodeId, Range};
 use crate::load::{Cargo, Load};
 use crate::peer::handoff::Purpose;
@@ -19,23 +19,23 @@ use crate::placer;
 
 /// The most CPU time goes first. That leaves the node time for the work of moving the rest, and the
 /// targets still have room for it.
-pub(super) fn next(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choice> {
-    let idle = host.shards().filter(|shard| shard.is_idle() && cx.is_emptying());
-    let loads = idle.map(|it| (it.record(), host.load_in(it.record().range)));
-    let (shard, load) = loads.min_by_key(|(_, load)| Reverse(load.cpu))?;
+pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
+    let idle = hosts.shards().filter(|shard| shard.is_idle() && cx.is_emptying());
+    let measures = idle.map(|it| (it.record(), it.measure));
+    let (shard, Measure { load, actors, .. }) = measures.min_by_key(|it| Reverse(it.1.load.cpu))?;
     let (range, capacity) = (shard.range, Load::capacity(&cx.config));
-    let (units, promised) = (range.parts(shares::move_unit(&cx.view)), handoffs.promised(cx));
+    let (units, promised) = (range.parts(shares::move_unit(&cx.view)), hosts.promised(cx));
     if units.len() > 1 {
         let is_light = load.cpu < HOT
             && !load.is_large(capacity)
-            && host.count_in(range) < cx.config.tuning.placement.few_actors;
+            && actors < cx.config.tuning.placement.few_actors;
         return if is_light {
             fill(cx, shard, load, &promised)
         } else {
             Some(Choice::split(shard, units))
         };
     }
-    let mut heavy = host.census.loads.heavy().filter(|_| range.first != range.last);
+    let mut heavy = hosts.heavy().filter(|_| range.first != range.last);
     match heavy.find(|(id, it)| range.contains(*id) && it.moves_alone(capacity)) {
         Some((actor, _)) => Some(Choice::isolate(shard, actor)),
         None => to_any(cx, range, load, &promised),

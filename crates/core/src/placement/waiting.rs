@@ -10,7 +10,8 @@ use crate::api::config::Identity;
 use crate::api::errors::Halt;
 use crate::cluster::shares::{self, Shares};
 use crate::context::Context;
-use crate::host::{Host, Stopped};
+use crate::host::Stopped;
+use crate::hosts::Hosts;
 use crate::ids::{ActorId, BuildId, Range};
 use crate::peer::handoff::{Objection, Purpose};
 use crate::placer;
@@ -45,18 +46,18 @@ impl Trials {
     }
 }
 
-pub(super) fn next(cx: &mut Context, host: &Host, trials: &mut Trials) -> Option<Choice> {
-    trials.refused.retain(|(actor, _)| !host.stopped_in(Range::only(*actor)).is_empty());
-    host.stopped().next()?;
+pub(super) fn next(cx: &mut Context, hosts: &Hosts, trials: &mut Trials) -> Option<Choice> {
+    trials.refused.retain(|(actor, _)| hosts.is_stopped(*actor));
+    hosts.stopped().next()?;
     let others = other_builds(cx);
     others.first()?;
     let me = cx.me.clone();
-    let (actor, stopped, shard) = host.stopped().find_map(|(actor, stopped)| {
+    let (actor, stopped, shard) = hosts.stopped().find_map(|(actor, stopped)| {
         others
             .iter()
             .find(|it| can_run(&me, it, stopped) || trials.is_due(&me, it, (actor, stopped)))?;
-        let shard = host.shard(actor).filter(|it| it.is_idle())?;
-        (!host.is_being_treated(actor)).then(|| (actor, stopped, shard.record()))
+        let shard = hosts.shard(actor).filter(|it| it.is_idle())?;
+        (!hosts.is_being_treated(actor)).then(|| (actor, stopped, shard.record()))
     })?;
     let needs_trial = !others.iter().any(|it| can_run(&me, it, stopped));
     // A dead node leaves thousands of them side by side. They go together, with the actors between
@@ -70,7 +71,7 @@ pub(super) fn next(cx: &mut Context, host: &Host, trials: &mut Trials) -> Option
     let takes_all = |node: &Identity| take_all.contains(&node.id);
     let go_together = matches!(stopped.why, Halt::WaitsForReader(_)) && !take_all.is_empty();
     let unit = shares::move_unit(&cx.view);
-    let alike = host.stopped().filter(|(id, it)| *id > actor && it.why == stopped.why);
+    let alike = hosts.stopped().filter(|(id, it)| *id > actor && it.why == stopped.why);
     let range = alike
         .map(|(last, _)| Range { first: actor, last })
         .take_while(|it| go_together && shard.range.contains(it.last) && it.share() <= unit)

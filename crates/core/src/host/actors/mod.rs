@@ -12,7 +12,7 @@ mod stopped;
 mod table;
 mod usage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use decant_wire::Address;
 
@@ -20,7 +20,7 @@ use self::agenda::Agenda;
 use self::credit::Credit;
 pub(super) use self::slot::{Slot, SnapshotJob, Stay};
 pub(super) use self::state::{Need, Obstacle, State};
-pub(crate) use self::stopped::Stopped;
+pub(crate) use self::stopped::{Stopped, StoppedActors};
 pub(super) use self::table::Skip;
 use self::table::Table;
 pub(super) use self::usage::Usage;
@@ -38,7 +38,7 @@ pub(super) struct Actors {
     newly_ready: Vec<ActorId>,
     blocked: BTreeSet<(Obstacle, ActorId)>,
     /// Why each halted or lost actor is so.
-    stopped: BTreeMap<ActorId, Stopped>,
+    stopped: StoppedActors,
     /// Those that have runtime state but no game state: they have ended, or no handler has run.
     tombstones: BTreeSet<ActorId>,
     pub(super) agenda: Agenda,
@@ -78,6 +78,10 @@ impl Actors {
         self.stopped.get(&id)
     }
 
+    pub(super) fn all_stopped(&self) -> StoppedActors {
+        self.stopped.clone()
+    }
+
     pub(super) fn stopped_in(&self, range: Range) -> impl Iterator<Item = (ActorId, &Stopped)> {
         self.stopped.range(range.ids()).map(|(id, it)| (*id, it))
     }
@@ -99,7 +103,7 @@ impl Actors {
     pub(super) fn remove(&mut self, id: ActorId) -> Box<Slot> {
         self.enter(id, State::Idle);
         let mut slot = self.by_id.remove(&id).expect("it has just become idle");
-        self.stopped.remove(&id);
+        self.stopped.remove_mut(&id);
         self.tombstones.remove(&id);
         self.agenda.note(id, &mut slot.alarm, None);
         self.credit.close(&mut slot.account);
@@ -225,7 +229,7 @@ impl Actors {
             actor.warning_of_parked().into_iter().for_each(|it| cx.warn(it));
         }
         match actor.halt() {
-            None => _ = self.stopped.remove(&id),
+            None => _ = self.stopped.remove_mut(&id),
             Some(why) if self.stopped(id).is_some_and(|known| known.why == *why) => {}
             Some(why) => {
                 let address = Some(actor.address().clone());
@@ -233,7 +237,7 @@ impl Actors {
                 if is_owner {
                     cx.warn(stopped.warning(id));
                 }
-                self.stopped.insert(id, stopped);
+                self.stopped.insert_mut(id, stopped);
             }
         }
         if actor.halt().is_some() {
@@ -259,7 +263,7 @@ impl Actors {
         if self.stopped(id).is_none() {
             cx.warn(stopped.warning(id));
         }
-        self.stopped.insert(id, stopped);
+        self.stopped.insert_mut(id, stopped);
     }
 
     /// A lost actor's address may be known only from its mail.
@@ -271,7 +275,7 @@ impl Actors {
 
     /// Notes that the actor's image is in memory now.
     pub(super) fn note_loaded(&mut self, id: ActorId) -> &mut Slot {
-        self.stopped.remove(&id);
+        self.stopped.remove_mut(&id);
         self.enter(id, State::Idle);
         self.weigh(id).expect("it is awake")
     }

@@ -9,7 +9,11 @@ use crate::api::warning::Warning;
 use crate::ids::ActorId;
 use crate::mail::{Envelope, Mail, Outgoing};
 
+/// A copy of it costs nothing.
+pub(crate) type StoppedActors = rpds::RedBlackTreeMapSync<ActorId, Stopped>;
+
 /// An actor that is halted, or whose image is lost.
+#[derive(Clone)]
 pub(crate) struct Stopped {
     /// If its image can't be read, the address is unknown until a message for the actor arrives.
     pub(crate) address: Option<Address>,

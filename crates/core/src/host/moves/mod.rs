@@ -9,17 +9,14 @@ use super::actors::Slot;
 use super::loads::Loads;
 use super::shard::{Gate, Shard};
 use crate::api::work::Lane;
-use crate::ids::{ActorId, Generation, Range};
+use crate::ids::{ActorId, Range};
 use crate::load::Load;
-use crate::range_map::RangeMap;
 use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Moves {
     arrivals: Vec<Arrival>,
     newcomers: Vec<Newcomer>,
-    /// For each range that has left this node, the last generation at which this node owned it.
-    pub(super) departed: RangeMap<Generation>,
 }
 
 /// A shard that is too new here to have been measured, with the load that its source found.

@@ -18,7 +18,7 @@ use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::api::work::Quarantine;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::host::Journal;
+use crate::host::{HostReport, Journal};
 use crate::ids::ActorId;
 use crate::log::ChunkNumber;
 use crate::time::Instant;
@@ -77,8 +77,22 @@ impl Host {
         self.actors.get(id).is_some() || self.storage.catalog().contains(id)
     }
 
+    pub(super) fn ended_lives(&self) -> impl Iterator<Item = (&Address, &Quarantine)> {
+        self.setup.quarantined.iter().filter(|(actor, it)| self.has_ended(actor, it))
+    }
+
+    /// A quarantine that names a player stays until it is lifted, since all nodes count it towards that player's bar.
+    pub(crate) fn report_ended_lives(&self, cx: &Context, log: &mut Journal) {
+        let ended = self.ended_lives().filter(|(_, it)| it.player().is_none());
+        let ended =
+            Vec::from_iter(ended.filter_map(|(actor, it)| Some((actor.clone(), it.life()?))));
+        if !ended.is_empty() && log.has_lease(cx) {
+            log.report_at_commit(HostReport::LivesEnded(ended));
+        }
+    }
+
     /// Whether the life that a quarantine names is known here to have ended. That of a sleeper shows when it wakes.
-    pub(crate) fn has_ended(&self, actor: &Address, quarantine: &Quarantine) -> bool {
+    fn has_ended(&self, actor: &Address, quarantine: &Quarantine) -> bool {
         let Some(life) = quarantine.life() else { return false };
         let id = self.setup.key.id_of(actor);
         let present = self.actors.get(id).and_then(|slot| slot.actor.as_ref());

@@ -83,9 +83,10 @@ impl Host {
             .for_each(|it| it.refusal = Some(why.clone()));
     }
 
-    /// Whether an operator's remedy for the actor has yet to take effect.
-    pub(crate) fn is_being_treated(&self, id: ActorId) -> bool {
-        self.actors.get(id).is_some_and(|slot| slot.remedy.is_some())
+    /// The actors with a remedy that has yet to take effect.
+    pub(in crate::host) fn being_treated(&self) -> impl Iterator<Item = ActorId> {
+        let ordered = self.commands.treatments.iter().map(|it| it.actor);
+        ordered.filter(|id| self.actors.get(*id).is_some_and(|slot| slot.remedy.is_some()))
     }
 
     pub(super) fn advance_treatments(&mut self, cx: &mut Context, log: &mut Journal) {

@@ -2,18 +2,14 @@
 
 use super::Storage;
 use crate::host::actors::{Actors, Obstacle};
-use crate::host::{Host, HostReport, Journal};
+use crate::host::{Host, HostReport, InUse, Journal};
 use crate::ids::ActorId;
-use crate::object_layout::{Extent, ObjectId};
+use crate::object_layout::Extent;
 
 impl Host {
-    /// How many bytes of each object its catalog uses.
-    pub(crate) fn objects_in_use(&self) -> impl Iterator<Item = (ObjectId, u64)> {
-        self.storage.catalog.objects()
-    }
-
-    pub(crate) fn unloadable_extents(&self) -> Vec<(ActorId, Extent)> {
-        self.storage.unloadable_extents(&self.actors)
+    pub(crate) fn objects_in_use(&self) -> InUse {
+        let unloadable = self.storage.unloadable_extents(&self.actors);
+        InUse { objects: self.storage.catalog.objects().collect(), unloadable }
     }
 }
 
@@ -25,7 +21,6 @@ impl Storage {
         }
     }
 
-    /// The extents that no compaction can upload anew, since some object of their actor is lost or unreadable.
     fn unloadable_extents(&self, actors: &Actors) -> Vec<(ActorId, Extent)> {
         let stuck = actors
             .blocked_by(Obstacle::Fetching)
