@@ -75,7 +75,6 @@ That ran with 6,000 actors of 30 KB at 128 MiB, and with 3,000 of 10 KB at 48 Mi
 
 These are left:
 
-- Imports and exports still reserve nothing. A batch is in memory before the node could refuse it, so that needs credit in the admin API.
 - Until an unreadable object is told from an outage, its actors fill the way in for background work. On an idle node that took about 22 s for each sixteenth of the budget.
 - A move doesn't ask whether its target's budget has room, and `/readyz` ignores the budget.
 - The cost to an ordinary cluster was only read, not measured. Without `memory_bytes` or a control group, the budget is a third of the machine, and no line forms.
@@ -91,3 +90,16 @@ These are left:
 
 Of the existing tests, `new_actors_come_no_faster_than_a_slow_store_takes_the_idle_ones` now limits the budget in place of `max_idle_bytes`. Its bound is the same, but its rule is not:
 players' new actors no longer wait for a slow store while the budget has room. No story shows that background work still does.
+
+## Imports and exports
+
+An import's batch is in memory before the node could refuse it, and the budget wasn't what was full, so a reservation would have changed nothing. The command now sizes each batch by
+what the node says is free of its budget, and an export's batch is a quarter of what it was, since a node holds it four times.
+
+With `times=3` in the case above, and a debug build, the import's peak was 46 MiB in place of 91. It took in only 13 MB a second, where the optimized build had taken 75, so a small node pays with speed.
+The job reached 80 MiB, and the export after it 84. That is still 5% too much, and what takes it wasn't traced. The hundredfold run wasn't repeated.
+
+## Before it went in
+
+Core's tests, all 803 stories, the pinned seeds, the node's and the kit's tests passed. Of 300 fresh seeds one failed: in 7304195 a player with tiny pools waits 4.7 s, and 4.0 s without the budget.
+The unit tests of the deduplicator had never been compiled with the change, and needed its check in a function of its own.

@@ -54,5 +54,21 @@ passed between that build and the one of version 19, in 92 s. It also showed tha
 a stopped cluster skips releases, and a running one doesn't; the old build restores a backup from the middle of an upgrade, and refuses a later one; and the data of 7d97cce5 opens. In the simulator, 500 fresh seeds finished 183 upgrades and refused 648 finishes.
 The test of the roll took about 100 s on four crowded cores.
 
-**Not tried:** an import in an upgrade, and a whole run of `scripts/build-previous` with a commit named. In a fresh clone without a network, the script does nothing today, and with a commit it begins to compile.
-It will need git's history, and the crates of that commit's lock file.
+**Not tried:** an import in an upgrade.
+
+## A rehearsal between two builds
+
+A scratch build of version 20 had a new field in a move's offer, in a socket's image and in an actor's runtime state, and a new entry for each turn, which a worker gated. Real nodes rolled to it from
+the build of a named commit, back, and forward again, and finished. After the finish, 49 offers, 50 sockets and 8,176 entries were read in their new forms. The Helm chart did the same roll with `hold_version`.
+
+| find | mend |
+| --- | --- |
+| `decant roll` uncordoned a node that others listed already, but that refused orders for a moment more. The old release's command rolls back, so a later mend would have come too late. | It repeats that order. |
+| The test ran a game that most tests share. A new field in any of its actors would have had the new build refused. | The test has a game of its own. |
+| Nothing pinned the bytes of a game's states and patches. | An example of each is pinned. |
+
+Only the real roll checks a link's framing, and the saved state of TLS.
+
+**The cost of the old build.** Decant's own crates and the test games take about 17 minutes of CPU time on a busy machine. Cargo names a workspace's crates by their paths within it, so two trees in one
+target folder would take each other's. The script therefore copies the built dependencies, if there are any. `make test` in a fresh clone has none yet, and builds the old release beside all else.
+Waiting for them would add the old build's longest chain of crates, some minutes, to the time of the whole run. That was reckoned, and not measured.
