@@ -1,82 +1,125 @@
 //! Finds a way through a third node, between two that have lost only each other.
 //!
-//! Neither is declared dead, since the rest reach both. A node whose mail gets no answer asks its kernel whether
+//! Neither is declared dead, since the rest reach both. A node that has sent a message and hears nothing back asks its kernel whether
 //! the link's packets are acknowledged. If they are, the peer is only late, and nothing is sent. Otherwise the node *knocks*
-//! over the link, and a moment later also through a random third node. If that is answered twice and the
-//! link not at all, mail and the moves of doors take this *detour*, both ways, until a knock over the link
-//! is answered. Each change of the way is like a new link: what is unacknowledged is sent again. So a
-//! node that is only slow must start none.
+//! over the link, and a moment later also through third nodes. If that is answered twice and the
+//! link not at all, both nodes send everything but pings by this *detour*, until a knock over the link is answered.
 //!
-//! The collector of garbage needs every node's answer, and an upload most verifiers', so they take detours too. Logs and handoffs choose
-//! another node. A log takes one only if it would else have a replica too few, or hold a drain up.
-//! A handoff takes one only to even out shares, since its target is then the one node that lacks its share.
+//! Each change of the way is like a new link: what comes late by the old way is dropped, and both ends send again
+//! what is unacknowledged. So a node that is only slow must start none.
 
 use std::time::Duration;
 
 use crate::api::tuning::detours::{ANSWERS_APART, HEAD_START, KNOCK_EVERY, NO_WAY_FOR};
+use crate::cluster::paths::{Hop, Way};
 use crate::cluster::view::Member;
 use crate::context::Context;
+use crate::driver::Action;
 use crate::ids::NodeId;
-use crate::peer::Traffic;
-use crate::peer::detour::{DetourMessage, Freight};
-use crate::time::Instant;
+use crate::peer::detour::DetourMessage;
+use crate::peer::{PeerMessage, Traffic};
 
-#[derive(Debug, Default)]
-pub(crate) struct Detours {
-    next_knock: Instant,
-}
-
-impl Detours {
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        let now = cx.now.instant;
-        cx.paths.poll_silent(now).into_iter().for_each(|node| cx.check_path(node));
-        if !cx.is_past(self.next_knock) {
-            return;
+pub(crate) fn tick(cx: &mut Context) {
+    let now = cx.now.instant;
+    cx.paths.poll_silent(now).into_iter().for_each(|node| cx.check_path(node));
+    let mut thirds = None;
+    for node in Vec::from_iter(cx.paths.doubts.keys().copied()) {
+        let doubt = &cx.paths.doubts[&node];
+        let (since, detour) = (doubt.since, doubt.working_detour(now));
+        let has_detour = doubt.detour.is_some();
+        // One that died before this node started is neither listed nor known to be dead.
+        let is_unlisted = cx.view.reachable && cx.view.member(node).is_none();
+        if cx.view.is_dead(node)
+            || is_unlisted
+            || (detour.is_none() && cx.is_past(doubt.needed_at + NO_WAY_FOR))
+        {
+            end_doubt(cx, node);
+            continue;
+        } else if !cx.is_past(doubt.next_knock) {
+            continue;
         }
-        self.next_knock = cx.after(KNOCK_EVERY);
-        for node in Vec::from_iter(cx.paths.doubts.keys().copied()) {
-            let doubt = &cx.paths.doubts[&node];
-            let (since, detour) = (doubt.since, doubt.working_detour(now));
-            let has_detour = doubt.detour.is_some();
-            // One that died before this node started is neither listed nor known to be dead.
-            let is_unlisted = cx.view.reachable && cx.view.member(node).is_none();
-            if cx.view.is_dead(node)
-                || is_unlisted
-                || (detour.is_none() && cx.is_past(doubt.needed_at + NO_WAY_FOR))
-            {
-                cx.paths.doubts.remove(&node);
-                continue;
-            }
-            cx.send(node, Traffic::Detour(DetourMessage::Knock));
-            if cx.is_past(since + head_start(cx)) {
-                let via = detour.filter(|via| stays(cx, *via)).or_else(|| draw_a_third(cx, node));
-                // A node isn't given up while its log commits, however few others reach it.
-                let lost = cx.view.member(node).filter(|_| cx.paths.has_lost(node, now));
-                let replica_nodes = lost.into_iter().flat_map(Member::replica_nodes);
-                for via in Vec::from_iter(replica_nodes.filter(|it| *it != cx.me.id).chain(via)) {
-                    cx.send(via, Freight::Knock { has_detour }.to(node));
-                }
-            }
+        cx.paths.doubt(node, now).next_knock = cx.after(KNOCK_EVERY);
+        cx.send(node, Traffic::Detour(DetourMessage::Knock { has_detour: false }));
+        if !cx.is_past(since + head_start(cx)) {
+            continue;
+        }
+        let mut vias = match detour.filter(|via| stays(cx, *via)) {
+            Some(via) => vec![via],
+            None => draw_thirds(cx, node, &mut thirds),
+        };
+        // A node isn't given up while its log commits, however few others reach it.
+        let lost = cx.view.member(node).filter(|_| cx.paths.has_lost(node, now));
+        vias.extend(lost.into_iter().flat_map(Member::replica_nodes));
+        vias.sort_unstable();
+        vias.dedup();
+        for via in vias {
+            cx.knock_through(via, node, has_detour);
         }
     }
 }
 
-/// Only one end of a detour has this link, but both must send again what it may have lost. A client
-/// that only listens would else miss its last deliveries until its session is next refreshed.
+/// Only one end of a detour has this link, but both must send again what it may have lost.
 pub(crate) fn link_up(cx: &mut Context, via: NodeId) {
-    let doubts = cx.paths.doubts.iter();
-    let behind = doubts.filter(|(_, it)| it.detour.is_some_and(|(node, _)| node == via));
-    for node in Vec::from_iter(behind.map(|(node, _)| *node)) {
-        cx.routes.link_reset(node);
-        cx.send(via, Freight::LinkUp.to(node));
+    cx.paths.behind(via).into_iter().for_each(|node| begin_way(cx, node));
+}
+
+/// Passes a message on that is for another node. Otherwise returns its sender, the third node that it has come
+/// through, and its traffic.
+pub(crate) fn receive(
+    cx: &mut Context,
+    peer: NodeId,
+    message: PeerMessage,
+) -> Option<(NodeId, Option<NodeId>, Traffic)> {
+    // Its writer would move the log behind this node, which would then be called safe to switch off.
+    if message.is_detoured_log() && cx.is_cordoned() {
+        return None;
+    }
+    let PeerMessage(traffic, cut, Way { hop, number }) = message;
+    let (from, via) = match hop {
+        Hop::Direct => (peer, None),
+        Hop::From(from) if cx.view.is_dead(from) => return None,
+        Hop::From(from) => (from, Some(peer)),
+        Hop::To(to) => {
+            let message = PeerMessage(traffic, cut, Way { hop: Hop::From(peer), number });
+            cx.act(Action::Send { to, message });
+            return None;
+        }
+    };
+    (traffic.keeps_its_way() || cx.paths.admits(from, via, number)).then_some((from, via, traffic))
+}
+
+/// Whether this node `works` is for its watchers, who knock too.
+pub(crate) fn handle(
+    cx: &mut Context,
+    (from, via): (NodeId, Option<NodeId>),
+    message: &DetourMessage,
+    works: bool,
+) {
+    let answer = Traffic::Detour(DetourMessage::Answer { works });
+    match (message, via) {
+        (DetourMessage::Knock { .. }, None) => cx.send(from, answer),
+        (DetourMessage::Knock { has_detour }, Some(via)) => {
+            cx.send_through(via, from, answer);
+            if *has_detour {
+                take_detour(cx, from, via);
+            }
+        }
+        (DetourMessage::Answer { .. }, None) => end_doubt(cx, from),
+        (DetourMessage::Answer { .. }, Some(via)) => take_answer(cx, from, via),
+        (DetourMessage::NewWay, _) => {}
     }
 }
 
-/// Sends by the detour to that node, if there is one. Unlike mail, this never begins one.
-pub(crate) fn send(cx: &mut Context, to: NodeId, traffic: Traffic) {
-    match cx.paths.doubts.get(&to).and_then(|it| it.working_detour(cx.now.instant)) {
-        Some(via) => cx.send(via, traffic.for_detour(to)),
-        None => cx.send(to, traffic),
+fn end_doubt(cx: &mut Context, node: NodeId) {
+    if cx.paths.doubts.remove(&node).is_some_and(|it| it.detour.is_some()) {
+        begin_way(cx, node);
+    }
+}
+
+fn begin_way(cx: &mut Context, to: NodeId) {
+    cx.paths.renumber(to);
+    if !cx.view.is_dead(to) {
+        cx.send(to, Traffic::Detour(DetourMessage::NewWay));
     }
 }
 
@@ -84,59 +127,6 @@ pub(crate) fn send(cx: &mut Context, to: NodeId, traffic: Traffic) {
 pub(crate) fn would_carry_a_log(cx: &Context, to: NodeId) -> Option<bool> {
     let via = cx.paths.doubts.get(&to)?.working_detour(cx.now.instant)?;
     Some(stays(cx, via))
-}
-
-/// Returns the traffic that has come by a detour, with its sender.
-pub(crate) fn handle(
-    cx: &mut Context,
-    peer: NodeId,
-    message: DetourMessage,
-) -> Option<(NodeId, Traffic)> {
-    match message {
-        DetourMessage::Knock => cx.send(peer, Traffic::Detour(DetourMessage::Answer)),
-        DetourMessage::Answer => {
-            if cx.paths.doubts.remove(&peer).is_some_and(|it| it.detour.is_some()) {
-                cx.routes.link_reset(peer);
-            }
-        }
-        // Its writer would move the log behind this node, which would then be called safe to switch off.
-        DetourMessage::To(_, freight)
-            if matches!(*freight, Freight::ToReplica(_)) && cx.is_cordoned() => {}
-        DetourMessage::To(to, freight) => {
-            cx.send(to, Traffic::Detour(DetourMessage::From(peer, freight)))
-        }
-        DetourMessage::From(from, _) if cx.view.is_dead(from) => {}
-        DetourMessage::From(from, freight) => {
-            return unpack(cx, from, peer, *freight).map(|traffic| (from, traffic));
-        }
-    }
-    None
-}
-
-fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Option<Traffic> {
-    match freight {
-        Freight::ToActor(envelope) => return Some(Traffic::ToActor(envelope)),
-        Freight::ToGateway(dispatch) => return Some(Traffic::ToGateway(dispatch)),
-        Freight::Redirect(route, mail) => return Some(Traffic::Redirect(route, mail)),
-        Freight::Door(ownership, message) => return Some(Traffic::Door(ownership, message)),
-        Freight::Announcement(announcement) => return Some(Traffic::Announcement(announcement)),
-        Freight::Garbage(message) => return Some(Traffic::Garbage(message)),
-        Freight::Proof(message) => return Some(Traffic::Proof(message)),
-        Freight::Committed(writer, batch) => return Some(Traffic::Committed(writer, batch)),
-        Freight::ToReplica(message) => return Some(Traffic::ToReplica(message)),
-        Freight::ToWriter(id, message, room) => return Some(Traffic::ToWriter(id, message, room)),
-        Freight::ToSource(id, message) => return Some(Traffic::ToSource(id, message)),
-        Freight::ToTarget(id, message) => return Some(Traffic::ToTarget(id, message)),
-        Freight::Knock { has_detour } => {
-            cx.send(via, Freight::Answer.to(from));
-            if has_detour {
-                take_detour(cx, from, via);
-            }
-        }
-        Freight::Answer => take_answer(cx, from, via),
-        Freight::LinkUp => cx.routes.link_reset(from),
-    }
-    None
 }
 
 /// A slow node answers all knocks at once, and reads all answers at once, in any order.
@@ -151,7 +141,7 @@ fn take_answer(cx: &mut Context, from: NodeId, via: NodeId) {
         {
             return;
         }
-        cx.send(via, Freight::Knock { has_detour: true }.to(from));
+        cx.knock_through(via, from, true);
     }
     take_detour(cx, from, via);
 }
@@ -165,7 +155,7 @@ fn take_detour(cx: &mut Context, to: NodeId, via: NodeId) {
     }
     let last = cx.paths.doubt(to, now).detour.replace((via, now));
     if last.is_none_or(|(last, _)| last != via) {
-        cx.routes.link_reset(to);
+        begin_way(cx, to);
     }
 }
 
@@ -182,11 +172,16 @@ fn may_have_joined_unseen(cx: &Context, node: NodeId) -> bool {
     !cx.view.reachable && cx.view.member(node).is_none()
 }
 
-/// Without the directory, the view may list only nodes that have died since. Those that ping this one run.
-fn draw_a_third(cx: &mut Context, to: NodeId) -> Option<NodeId> {
+/// Draws any node, and one of a third zone, since two whole zones may have lost each other. The `candidates` are
+/// listed only once in a tick.
+fn draw_thirds(cx: &mut Context, to: NodeId, candidates: &mut Option<Vec<NodeId>>) -> Vec<NodeId> {
+    // Without the directory, the view may list only nodes that have died since. Those that ping this one run.
     let unlisted = cx.lookups.pinging().filter(|node| may_have_joined_unseen(cx, *node));
-    let others = Vec::from_iter(cx.contacts().into_iter().chain(unlisted).filter(|it| *it != to));
-    cx.random.choice(others)
+    let all = candidates.get_or_insert_with(|| cx.contacts().into_iter().chain(unlisted).collect());
+    let others = Vec::from_iter(all.iter().copied().filter(|it| *it != to));
+    let is_apart = |it: &NodeId| cx.view.is_in_a_third_zone(*it, [cx.me.id, to]);
+    let apart = Vec::from_iter(others.iter().copied().filter(is_apart));
+    [apart, others].into_iter().filter_map(|nodes| cx.random.choice(nodes)).collect()
 }
 
 /// Names the links that mail has to go around.
@@ -222,17 +217,56 @@ pub(crate) fn problem(cx: &Context) -> Option<String> {
 mod tests {
     use super::*;
     use crate::api::config::{Config, Identity};
-    use crate::time::{Now, WallTime};
+    use crate::time::{Instant, Now, WallTime};
+
+    const PEER: NodeId = NodeId(2);
+    const THIRD: NodeId = NodeId(3);
+
+    fn context() -> Context {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now)
+    }
+
+    /// Whether a message of the peer's is handled that has come by the way with this number.
+    fn arrives(cx: &mut Context, via: Option<NodeId>, number: u32) -> bool {
+        let way = Way { hop: via.map_or(Hop::Direct, |_| Hop::From(PEER)), number };
+        let message = PeerMessage(Traffic::Stopping, Default::default(), way);
+        receive(cx, via.unwrap_or(PEER), message).is_some()
+    }
+
+    #[test]
+    fn a_new_way_is_a_new_link_and_nothing_of_the_old_way_follows_it() {
+        let (cx, detour) = (&mut context(), Some(THIRD));
+        let ways = [(None, 0), (detour, 1), (None, 0), (detour, 1), (None, 2), (detour, 1)];
+        let outcomes = ways.map(|(via, number)| {
+            match (arrives(cx, via, number), cx.paths.resets.remove(&PEER)) {
+                (true, true) => "new link",
+                (true, false) => "handled",
+                (false, _) => "dropped",
+            }
+        });
+        assert_eq!(outcomes, ["handled", "new link", "dropped", "handled", "new link", "dropped"]);
+    }
+
+    #[test]
+    fn a_peer_is_told_of_a_new_link_on_its_way_here_though_the_way_there_is_another() {
+        let cx = &mut context();
+        arrives(cx, Some(THIRD), 1);
+        link_up(cx, THIRD);
+        let Some(Action::Send { to: PEER, message }) = cx.poll_action() else {
+            panic!("it is told nothing")
+        };
+        assert_eq!(message.2.number, 1);
+    }
 
     #[test]
     fn late_answers_to_an_earlier_doubt_begin_no_detour() {
-        let now = Now { instant: Instant(0), wall: WallTime(0) };
-        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
-        let (peer, via) = (NodeId(2), NodeId(3));
-        cx.paths.doubt(peer, now.instant);
+        let cx = &mut context();
+        let now = cx.now;
+        cx.paths.doubt(PEER, now.instant);
         let has_detour_after_answer = |at| {
             cx.facts_mut().now.instant = now.instant + at;
-            handle(cx, via, DetourMessage::From(peer, Box::new(Freight::Answer)));
+            handle(cx, (PEER, Some(THIRD)), &DetourMessage::Answer { works: true }, true);
             cx.paths.has_detours()
         };
         let answers = [Duration::ZERO, ANSWERS_APART, HEAD_START, HEAD_START + ANSWERS_APART];

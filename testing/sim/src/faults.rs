@@ -11,7 +11,7 @@ use crate::plan::pick;
 use crate::world::{Death, Disk, Happening, Host, Slowness, World};
 
 /// The most machines that a run grows to.
-const MOST_MACHINES: usize = 9;
+pub(crate) const MOST_MACHINES: usize = 9;
 
 /// Each crash leads to writes that can be ambushed in turn, so ambushes stop after this many
 /// faults.
@@ -130,6 +130,8 @@ pub enum Fault {
     HarmForwarder,
     /// All nodes are told to stop, and each starts again once it has.
     StopAll,
+    /// The first two of three zones lose only each other, until well after the storm. At last a node dies meanwhile.
+    LastingZoneCut,
 }
 
 impl Fault {
@@ -403,6 +405,7 @@ impl World {
             Fault::SlowNode | Fault::SlowLink => self.slow_down(fault, host, 5 * span),
             Fault::Backup => self.begin_backup(span / 2),
             Fault::LastingCut
+            | Fault::LastingZoneCut
             | Fault::LastingStoreCut
             | Fault::LastingDirectoryCut
             | Fault::LastingSlowDisks

@@ -4,10 +4,10 @@
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::Verdict;
-use crate::faults::Fault;
+use crate::faults::{Fault, MOST_MACHINES};
 use crate::game::{Deed, address};
 use crate::plan::pick;
-use crate::world::{Happening, Host, World};
+use crate::world::{Death, Happening, Host, World};
 
 /// What lasts at one machine.
 #[derive(Debug, Clone, Copy, Default)]
@@ -50,6 +50,10 @@ impl World {
                 self.note(|| format!("LASTING cut of {ways:?}"));
                 self.cut_for_good(ways);
             }
+            Fault::LastingZoneCut => {
+                self.note(|| "LASTING cut between the first two zones".into());
+                self.part_two_zones(MOST_MACHINES);
+            }
             Fault::LastingStoreCut => {
                 self.note(|| format!("LASTING n{host} lacks the store"));
                 self.machines[host].handicap.lacks_store = true;
@@ -68,6 +72,36 @@ impl World {
             }
             _ => return self.write_a_long_tail(),
         }
+        Ok(())
+    }
+
+    /// Cuts the first two zones from each other, with so many machines in all.
+    pub(crate) fn part_two_zones(&mut self, machines: usize) {
+        let all = (0..machines).flat_map(|from| (0..machines).map(move |to| (from, to)));
+        let zones = |(from, to): &(Host, Host)| [from, to].map(|it| self.plan.zone_of(*it));
+        let ways = all.filter(|it| matches!(zones(it), [Some(0), Some(1)] | [Some(1), Some(0)]));
+        self.cut_for_good(&Vec::from_iter(ways));
+    }
+
+    /// Whether this is one of the last two machines of the zone that the other two will need.
+    pub(crate) fn joins_the_zones(&self, host: Host) -> bool {
+        let is_third = |it: &Host| self.plan.zone_of(*it) == Some(2);
+        self.plan.faults.contains(&Fault::LastingZoneCut)
+            && is_third(&host)
+            && self.staying().into_iter().filter(is_third).count() <= 2
+    }
+
+    /// A node dies, and comes back only once all its actors answer.
+    fn lose_a_node(&mut self) -> Verdict {
+        self.wait_until("between parted zones, the cluster doesn't come to rest", Self::unrest)?;
+        let host = self.rng.choice(self.staying()).expect("several nodes stay");
+        let death = pick(&mut self.rng, &[Death::Killed, Death::PowerLoss]);
+        self.totals.count("deaths between parted zones", 1);
+        self.stop(host, death)?;
+        self.ask_all((0..self.plan.actors).map(address))?;
+        self.wait_until("between parted zones, the actors don't answer", Self::players_left)?;
+        self.wait_until("between parted zones, a dead node isn't recovered", Self::unrecovered)?;
+        self.start(host);
         Ok(())
     }
 
@@ -138,6 +172,9 @@ impl World {
         self.wait_until("in a lasting fault, a dead node isn't recovered", Self::unrecovered)?;
         self.ask_all((0..self.plan.actors).map(address))?;
         self.wait_until("in a lasting fault, the actors don't answer", Self::players_left)?;
+        if self.lasting.contains(&Fault::LastingZoneCut) {
+            self.lose_a_node()?;
+        }
         self.note(|| "the lasting faults end".into());
         self.totals.count("lasting faults endured", self.lasting.len() as u64);
         self.machines.iter_mut().for_each(|machine| machine.handicap = Handicap::default());

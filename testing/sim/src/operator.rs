@@ -100,7 +100,7 @@ impl World {
     pub(crate) fn drain(&mut self, host: Host) {
         let staying = self.staying();
         let may_drain = staying.contains(&host) && !self.machines[host].handicap.lacks_directory;
-        if staying.len() > self.plan.fewest_nodes() && may_drain {
+        if staying.len() > self.plan.fewest_nodes() && may_drain && !self.joins_the_zones(host) {
             self.operator.drains.insert(host, self.now());
             self.order(host, self.drain_order(host));
             self.agenda.after(0, Happening::PollDrain(host));

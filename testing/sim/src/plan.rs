@@ -159,6 +159,10 @@ impl Plan {
             let least = if plan.is_gentle() { 512 << 10 } else { 64 << 10 };
             plan.link_pool_bytes = Some(pick(rng, &[least, least, 512 << 10, 32 << 20]));
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x7061_7274);
+        if rng.u8(..12) == 0 && !plan.is_ruinous() && plan.config.replicas > 1 {
+            plan.part_zones(rng);
+        }
         let rng = &mut Rng::with_seed(seed ^ 0x6d65_6d6f);
         if !plan.heavy && rng.u8(..3) == 0 {
             // All actors fit into that, and only a few into what a shortage leaves of it.
@@ -316,15 +320,29 @@ impl Plan {
         self.nodes = self.nodes.max(self.fewest_nodes() + 1);
     }
 
+    /// Has two zones lose each other for good, while nodes die. The third has at least two nodes.
+    pub fn part_zones(&mut self, rng: &mut Rng) {
+        let stays = |it: &Fault| {
+            Fault::ORDERS.contains(it)
+                || matches!(it, Fault::Park | Fault::BreakLink | Fault::Backup)
+        };
+        self.faults.retain(stays);
+        self.faults.extend([Fault::Crash, Fault::LastingZoneCut]);
+        (self.nodes, self.zones, self.late_zone_from) = (rng.usize(6..=9), 3, usize::MAX);
+        self.early = false;
+    }
+
     /// Those of its faults in spite of which the cluster must make progress.
     pub fn lasting(&self) -> Vec<Fault> {
-        self.faults.iter().copied().filter(|it| Fault::LASTING.contains(it)).collect()
+        let lasts = |it: &Fault| Fault::LASTING.contains(it) || *it == Fault::LastingZoneCut;
+        self.faults.iter().copied().filter(lasts).collect()
     }
 
     /// How many nodes must stay. One that has lost a peer, the store or the directory for good needs a stand-in.
     pub(crate) fn fewest_nodes(&self) -> usize {
         let needs_one = |it: &&Fault| {
-            matches!(it, Fault::LastingCut | Fault::LastingStoreCut | Fault::LastingDirectoryCut)
+            use Fault::{LastingCut, LastingDirectoryCut, LastingStoreCut, LastingZoneCut};
+            matches!(it, LastingCut | LastingZoneCut | LastingStoreCut | LastingDirectoryCut)
         };
         self.config.replicas + self.faults.iter().filter(needs_one).count()
     }

@@ -55,6 +55,17 @@ fn objects_are_blanked_beside_damaged_actors_while_shards_move_and_nodes_die() {
 }
 
 #[test]
+fn nodes_die_and_drain_while_two_zones_have_lost_each_other() {
+    let totals = keeps_every_promise(20, |seed| {
+        let mut plan = family(seed, &[Fault::Move, Fault::Drain, Fault::Join]);
+        plan.config.replicas = 3;
+        plan.part_zones(&mut fastrand::Rng::with_seed(seed));
+        plan
+    });
+    assert_eq!(totals.covered["deaths between parted zones"], 20);
+}
+
+#[test]
 fn a_seed_always_gives_the_same_run() {
     for seed in 0..10 {
         assert_eq!(run(Plan::of(seed), Trace::Off), run(Plan::of(seed), Trace::Off));

@@ -1,10 +1,11 @@
-//! Which way mail takes to each peer: over their own link, or through a third node.
+//! Which way messages take to each peer: over their own link, or through a third node.
 //!
 //! This is only what is known. The top-level `detours` finds it out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::api::tuning::detours::{
     DETOUR_LASTS, NO_WAY_FOR, SILENCE_DESPITE_TCP, SILENCE_TO_DOUBT,
@@ -12,19 +13,48 @@ use crate::api::tuning::detours::{
 use crate::ids::NodeId;
 use crate::time::Instant;
 
+/// The way that a message takes.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Way {
+    pub(crate) hop: Hop,
+    /// How often its sender has changed its way to its receiver.
+    pub(crate) number: u32,
+}
+
+/// What the node at the other end of a link is to a message.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Hop {
+    #[default]
+    Direct,
+    /// It is to pass the message on, over its own link to that node.
+    To(NodeId),
+    /// It passes on what that node has sent.
+    From(NodeId),
+}
+
+/// The ways to and from a peer, once there has been a detour.
+#[derive(Debug, Default)]
+struct Ways {
+    out: u32,
+    back: u32,
+    /// The third node of the way back.
+    back_via: Option<NodeId>,
+}
+
 /// A link that has yet to show that it carries messages both ways.
 #[derive(Debug)]
 pub(crate) struct Doubt {
     pub(crate) since: Instant,
-    /// When there was last mail for that peer.
+    /// When there was last a message for that peer.
     pub(crate) needed_at: Instant,
     /// When the peer first answered through a third node.
     pub(crate) first_answer: Option<Instant>,
-    /// The node through which mail goes instead, and when that way last worked.
+    pub(crate) next_knock: Instant,
+    /// The node through which messages go instead, and when that way last worked.
     pub(crate) detour: Option<(NodeId, Instant)>,
 }
 
-/// The mail that a peer was sent since it last said anything.
+/// What a peer was sent since it last said anything.
 #[derive(Debug)]
 struct Unanswered {
     first: Instant,
@@ -39,11 +69,23 @@ pub(crate) struct Paths {
     /// The peers whose links the driver has been asked to check.
     checking: BTreeSet<NodeId>,
     pub(crate) doubts: BTreeMap<NodeId, Doubt>,
+    ways: FxHashMap<NodeId, Ways>,
+    /// The peers to or from which messages may have been lost, since a way has changed.
+    pub(crate) resets: BTreeSet<NodeId>,
 }
 
 impl Paths {
-    /// Notes mail for a peer, and returns the node that it must go through, if any.
-    pub(crate) fn take(&mut self, to: NodeId, now: Instant) -> Option<NodeId> {
+    /// Notes a message for a peer. Returns the node whose link it must take, and its way.
+    pub(crate) fn take(&mut self, to: NodeId, now: Instant) -> (NodeId, Way) {
+        let number = self.ways.get(&to).map_or(0, |it| it.out);
+        match self.note_need(to, now) {
+            Some(via) => (via, Way { hop: Hop::To(to), number }),
+            None => (to, Way { hop: Hop::Direct, number }),
+        }
+    }
+
+    /// Returns the third node of the detour to that peer, if there is one.
+    fn note_need(&mut self, to: NodeId, now: Instant) -> Option<NodeId> {
         let Some(doubt) = self.doubts.get_mut(&to) else {
             let new = Unanswered { first: now, last: now, check_at: None };
             let mail = self.unanswered.entry(to).or_insert(new);
@@ -52,6 +94,31 @@ impl Paths {
         };
         doubt.needed_at = now;
         doubt.detour.map(|(via, _)| via)
+    }
+
+    /// Gives the way to a peer a new number, since what was sent before may be lost or late.
+    pub(crate) fn renumber(&mut self, to: NodeId) {
+        self.ways.entry(to).or_default().out += 1;
+        self.resets.insert(to);
+    }
+
+    /// Whether a message may be handled that has come by the way with this number. One that a later way has
+    /// overtaken counts as lost, so that a peer's messages stay in order.
+    pub(crate) fn admits(&mut self, from: NodeId, via: Option<NodeId>, number: u32) -> bool {
+        let known = self.ways.get(&from).map_or(0, |it| it.back);
+        if number > known {
+            let ways = self.ways.entry(from).or_default();
+            (ways.back, ways.back_via) = (number, via);
+            self.resets.insert(from);
+        }
+        number >= known
+    }
+
+    /// The peers whose messages go through this node, one way or both.
+    pub(crate) fn behind(&self, via: NodeId) -> BTreeSet<NodeId> {
+        let out = self.doubts.iter().filter(|(_, it)| it.detour.is_some_and(|it| it.0 == via));
+        let back = self.ways.iter().filter(|(_, it)| it.back_via == Some(via));
+        out.map(|(node, _)| *node).chain(back.map(|(node, _)| *node)).collect()
     }
 
     /// Whether the peer is reached through a third node, and not directly.
@@ -68,7 +135,7 @@ impl Paths {
         self.doubts.keys().copied().filter(|it| self.has_lost(*it, now)).collect()
     }
 
-    /// Whether any mail of this node's goes through a third node.
+    /// Whether any messages of this node's go through a third node.
     pub(crate) fn has_detours(&self) -> bool {
         self.doubts.values().any(|it| it.detour.is_some())
     }
@@ -78,11 +145,12 @@ impl Paths {
     }
 
     pub(crate) fn doubt(&mut self, node: NodeId, now: Instant) -> &mut Doubt {
-        let new = Doubt { since: now, needed_at: now, first_answer: None, detour: None };
+        let new =
+            Doubt { since: now, needed_at: now, first_answer: None, next_knock: now, detour: None };
         self.doubts.entry(node).or_insert(new)
     }
 
-    /// The peers whose links are due to be checked, since mail for them has had no answer.
+    /// The peers whose links are due to be checked, since they have said nothing after a message.
     pub(crate) fn poll_silent(&mut self, now: Instant) -> Vec<NodeId> {
         let mut silent = Vec::new();
         self.unanswered.retain(|node, mail| {

@@ -340,6 +340,12 @@ impl View {
         &self.crashed
     }
 
+    /// Whether `node` is in the zone of neither of these `ends`.
+    pub(crate) fn is_in_a_third_zone(&self, node: NodeId, ends: [NodeId; 2]) -> bool {
+        let zone = |node| self.member(node).and_then(|it| it.identity().zone.as_ref());
+        !ends.map(zone).contains(&zone(node))
+    }
+
     pub(crate) fn is_dead(&self, node: NodeId) -> bool {
         self.dead.contains(&node)
     }

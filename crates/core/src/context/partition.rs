@@ -13,6 +13,7 @@ use crate::api::config::{Config, Identity};
 use crate::api::observed::Times;
 use crate::api::operator::Notice;
 use crate::cluster::clock::Clock;
+use crate::cluster::paths::Way;
 use crate::cluster::routes::{Route, Routes};
 use crate::driver::Action;
 use crate::ids::{ActorId, NodeId};
@@ -118,7 +119,10 @@ impl Context {
 
     /// The control loop sends it on, since only that knows the way, and the node's last cut.
     pub(crate) fn send(&mut self, to: NodeId, traffic: Traffic) {
-        self.act(Action::Send { to, message: PeerMessage(traffic, CutNumber::default()) });
+        self.act(Action::Send {
+            to,
+            message: PeerMessage(traffic, CutNumber::default(), Way::default()),
+        });
     }
 
     /// Sends mail by the best route known. If that route is wrong, the sender gets a redirect or

@@ -10,7 +10,7 @@ use crate::api::tuning::handoff::LONGEST_TARGET_SILENCE;
 use crate::api::tuning::turns::LARGE_BYTES;
 use crate::context::Context;
 use crate::ids::{MoveId, NodeId, Range};
-use crate::peer::handoff::{Offer, Progress, Purpose, ToTarget};
+use crate::peer::handoff::{Offer, Progress, ToTarget};
 
 use crate::peer::Traffic;
 use crate::time::Instant;
@@ -19,7 +19,6 @@ pub(crate) struct Transfer {
     pub(crate) id: MoveId,
     pub(crate) target: NodeId,
     pub(crate) range: Range,
-    purpose: Purpose,
     began: Instant,
     heard: Instant,
     sent: u32,
@@ -53,7 +52,6 @@ impl Transfer {
             id,
             target,
             range,
-            purpose: offer.purpose,
             began: now,
             heard: now,
             sent: 0,
@@ -71,14 +69,7 @@ impl Transfer {
     }
 
     pub(crate) fn send(&self, cx: &mut Context, message: ToTarget) {
-        super::send(cx, self.purpose, self.target, Traffic::ToTarget(self.id, message));
-    }
-
-    /// Has a detour looked for, if the next try could take one. No mail may have gone that way.
-    pub(super) fn doubt_the_link(&self, cx: &mut Context) {
-        if self.purpose.may_take_a_detour() {
-            cx.paths.doubt(self.target, cx.now.instant);
-        }
+        cx.send(self.target, Traffic::ToTarget(self.id, message));
     }
 
     pub(crate) fn progress(&mut self, cx: &Context, told: Progress) {

@@ -15,7 +15,6 @@ use crate::time::Instant;
 pub(super) struct Arrival {
     /// The record that was offered.
     record: ShardRecord,
-    purpose: Purpose,
     pub(super) load: Load,
     /// Whether the shard is neither open nor given up.
     is_incoming: bool,
@@ -26,7 +25,6 @@ pub(super) struct Arrival {
 pub(super) struct Renunciation {
     /// The record that was offered.
     record: ShardRecord,
-    purpose: Purpose,
     why: Objection,
     kept_until: Instant,
 }
@@ -51,8 +49,8 @@ impl Hosts {
         (from, id): (NodeId, MoveId),
         message: ToTarget,
     ) {
-        if let Some(Renunciation { purpose, why, .. }) = self.renounced.get(&id) {
-            refuse(cx, *purpose, (from, id), why.clone());
+        if let Some(Renunciation { why, .. }) = self.renounced.get(&id) {
+            refuse(cx, (from, id), why.clone());
         } else if self.arrivals.contains_key(&id) {
             self.order(cx, HostOrder::ToTarget(id, message));
         } else if let ToTarget::Offer(offer) = message {
@@ -64,10 +62,10 @@ impl Hosts {
                 || Objection::Failed("the target's log can't grow, for want of disk space".into());
             let no_room = log.lacks_disk_room(cx).then(no_room);
             if let Some(why) = no_room.or_else(|| self.objection(cx, ready, &offer)) {
-                return refuse(cx, offer.purpose, (from, id), why);
+                return refuse(cx, (from, id), why);
             }
-            let Offer { record, purpose, load, .. } = *offer;
-            self.arrivals.insert(id, Arrival { record, purpose, load, is_incoming: true });
+            let Offer { record, load, .. } = *offer;
+            self.arrivals.insert(id, Arrival { record, load, is_incoming: true });
             self.order(cx, HostOrder::Arrive(id, from, offer));
         }
     }
@@ -122,9 +120,9 @@ impl Hosts {
     }
 
     pub(super) fn note_renunciation(&mut self, cx: &Context, id: MoveId, why: Objection) {
-        let Arrival { record, purpose, .. } = self.arrivals[&id];
+        let record = self.arrivals[&id].record;
         let kept_until = cx.after(RENUNCIATION_KEPT);
-        self.renounced.insert(id, Renunciation { record, purpose, why, kept_until });
+        self.renounced.insert(id, Renunciation { record, why, kept_until });
         self.stop_expecting(record.range);
     }
 }

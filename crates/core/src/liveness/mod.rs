@@ -195,30 +195,27 @@ impl Liveness {
                     cx.send(node, Traffic::Liveness(LivenessMessage::Dead(vec![node])));
                 }
             }
-            LivenessMessage::Inquiry { node: to, .. }
-            | LivenessMessage::Works { watcher: to, .. }
-                if to != cx.me.id =>
-            {
-                cx.send(to, Traffic::Liveness(message))
-            }
-            LivenessMessage::Inquiry { watcher, node } => {
-                if self.has_lease || !self.needs_lease {
-                    cx.send(from, Traffic::Liveness(LivenessMessage::Works { watcher, node }));
-                }
-            }
-            LivenessMessage::Works { node, .. } => {
-                if let Some(watch) =
-                    self.watches.get_mut(&node).filter(|it| it.indirect_probe.is_sought())
-                {
-                    (watch.indirect_probe.ticks_since_answer, watch.vouched_ticks) = (Some(0), 0);
-                    watch.condemning.take().into_iter().for_each(|write| cx.writes.abandon(write));
-                }
-            }
             LivenessMessage::Vouch(node) => {
                 if let Some(watch) = self.watches.get_mut(&node) {
                     (watch.vouched_ticks, watch.overdue_ticks) = (watch.head_start_ticks(), 0);
                 }
             }
+        }
+    }
+
+    /// Whether this node's log commits, or it has nothing that needs one.
+    pub(crate) fn works(&self) -> bool {
+        self.has_lease || !self.needs_lease
+    }
+
+    /// Notes that `node` has said through a third whether it [works](Self::works).
+    pub(crate) fn hear_indirectly(&mut self, cx: &mut Context, node: NodeId, works: bool) {
+        let watch = self.watches.get_mut(&node).filter(|it| it.indirect_probe.is_sought());
+        let Some(watch) = watch else { return };
+        watch.indirect_probe.lacks_lease = !works;
+        if works {
+            (watch.indirect_probe.ticks_since_answer, watch.vouched_ticks) = (Some(0), 0);
+            watch.condemning.take().into_iter().for_each(|write| cx.writes.abandon(write));
         }
     }
 
@@ -354,11 +351,9 @@ impl Liveness {
         for (&node, watch) in &mut self.watches {
             watch.silent_ticks += 1;
             watch.ticks_without_pong += 1;
-            if !watch.is_answering()
-                || self.refusals.contains_key(&node)
-                || watch.indirect_probe.is_sought()
-            {
-                watch.indirect_probe.tick(cx, node);
+            let refuses = self.refusals.contains_key(&node);
+            if !watch.is_answering() || refuses || watch.indirect_probe.is_sought() {
+                watch.indirect_probe.tick(cx, node, refuses || watch.unreachable_ticks > 0);
             }
             watch.outage_ticks = watch.silent_ticks().min(match watch.outage_ticks {
                 ticks if cx.view.reachable => ticks,
@@ -427,7 +422,8 @@ impl Watch {
             true => least * TIMEOUTS_STARTING,
             false => cx.pressure.stretch(least, Duration::ZERO).saturating_add(extra),
         };
-        let times = if self.is_stalled { TIMEOUTS_STALLED } else { 1 };
+        let times =
+            if self.is_stalled || self.indirect_probe.lacks_lease { TIMEOUTS_STALLED } else { 1 };
         timeout.saturating_mul(times).min(least * MOST_TIMEOUT_STRETCH)
     }
 

@@ -19,7 +19,6 @@ use crate::api::tuning::log::{
     BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, COMMITS_TO_BE_STUCK, QUIET_INTERVALS,
 };
 use crate::context::Context;
-use crate::detours;
 use crate::encoding::{encode_into, take_stored};
 use crate::ids::{Generation, Index, NodeId, SegmentId};
 use crate::peer::Traffic;
@@ -478,7 +477,7 @@ impl Segment {
             let lease = self.lease_until.since(cx.now.instant);
             let append =
                 ToReplica::Append { segment, first, replicas, checkpoint, needed, lease, message };
-            detours::send(cx, replica, Traffic::ToReplica(append));
+            cx.send(replica, Traffic::ToReplica(append));
         }
         while !cx.disk.is_full(&cx.config)
             && let Some((index, batch)) = self.leader.poll_append()

@@ -11,15 +11,44 @@ use crate::ids::{NodeId, Range};
 use crate::load::{Load, LoadMessage, Report};
 use crate::log::Proxy;
 use crate::partitions::Sequel;
+use crate::peer::detour::DetourMessage;
 use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
 use crate::peer::partition::{Instruction, Question};
 use crate::peer::store::{GarbageMessage, GarbageQuestion};
-use crate::peer::{Announcement, Traffic};
+use crate::peer::{Announcement, PeerMessage, Traffic};
 use crate::time::Instant;
 
 impl Node {
+    /// Handles a message from the link to `peer`, which may be a third node between two others.
+    pub(super) fn receive(&mut self, peer: NodeId, message: PeerMessage) {
+        let Some((from, via, traffic)) = detours::receive(&mut self.cx, peer, message) else {
+            return;
+        };
+        self.repeat_what_may_be_lost();
+        let Traffic::Detour(message) = traffic else { return self.handle_traffic(from, traffic) };
+        if let (&DetourMessage::Answer { works }, Some(_)) = (&message, via) {
+            self.liveness.hear_indirectly(&mut self.cx, from, works);
+        }
+        detours::handle(&mut self.cx, (from, via), &message, self.liveness.works());
+        self.repeat_what_may_be_lost();
+    }
+
+    /// Has each part send again to the peers with a new link or a new way.
+    pub(super) fn repeat_what_may_be_lost(&mut self) {
+        let cx = &mut self.cx;
+        while let Some(node) = cx.paths.resets.pop_first() {
+            if !cx.view.is_dead(node) {
+                cx.routes.link_reset(node);
+                self.relays.link_up(cx, node);
+                self.directory_updates.link_reset(node);
+                self.directory_updates.share(cx, self.chain.replica_nodes().map(|it| it.id));
+                self.log.link_reset(cx, node);
+            }
+        }
+    }
+
     /// Handles what the node sent to itself, and resends along the routes that have changed.
     pub(super) fn deliver_locally(&mut self) {
         for count in 0.. {
@@ -145,11 +174,7 @@ impl Node {
                 self.doors.hear(cx, &mut self.gateway, from, ownership, message)
             }
             Traffic::Front(message) => self.front.hear(cx, from, message),
-            Traffic::Detour(message) => {
-                if let Some((sender, traffic)) = detours::handle(cx, from, message) {
-                    self.handle_traffic(sender, traffic);
-                }
-            }
+            Traffic::Detour(_) => unreachable!("it comes only from peers"),
             Traffic::Relay(message) => self.relays.handle(cx, from, message),
             Traffic::Borrow(message) => self.borrowing.handle(cx, from, message),
             Traffic::Proof(message) => self.proof.handle(cx, from, message),

@@ -96,7 +96,7 @@ mod tests {
             partitions.handle_probe(cx, NodeId(2), probe, false);
             found.into_iter().for_each(|it| partitions.questions.take_answer(cx, 1, it));
             cx.poll_action().map(|action| match action {
-                Action::Send { message: PeerMessage(Traffic::Probe(it), _), .. } => it.step,
+                Action::Send { message: PeerMessage(Traffic::Probe(it), ..), .. } => it.step,
                 other => panic!("{other:?} is no answer"),
             })
         };

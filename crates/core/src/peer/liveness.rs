@@ -21,16 +21,6 @@ pub(crate) enum LivenessMessage {
     Dead(Vec<NodeId>),
     /// This node's machine refuses the sender's dials. One whose dials it refuses too answers `Suspect`.
     Refuses(NodeId),
-    /// The watcher gets no pong from the node. Any third node passes this on, and the answer back.
-    Inquiry {
-        watcher: NodeId,
-        node: NodeId,
-    },
-    /// The node's answer, if its log commits or it has no work for a log.
-    Works {
-        watcher: NodeId,
-        node: NodeId,
-    },
 }
 
 /// When a ping was sent, by its sender's clock. The pong brings it back.

@@ -47,7 +47,6 @@ pub(crate) enum ProofMessage {
     Look {
         number: u64,
         key: String,
-        is_repeat: bool,
     },
     Seen(u64, Sight),
     /// The sender can't upload so many bytes at once. It wants to know whether the receiver can.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::rollback::{RollbackCheck, Witnesses};
 use crate::api::errors::{DataError, RecoveryError};
+use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::recovery::{SEAL_PAUSE, WAIT_FOR_SEALS};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::context::Context;
@@ -47,6 +48,9 @@ impl Sealing {
             replicas_of(dead).filter_map(|replica| cx.view.live_id(&replica.name)).collect();
         for node in nodes {
             cx.send(node, Traffic::ToReplica(ToReplica::Seal(dead.identity.id)));
+            if cx.is_past(self.begins + TICK) && self.heard.values().all(|it| it.0 != node) {
+                cx.miss_answer(node);
+            }
         }
         self.witnesses.iter().for_each(|it| it.ask(cx, dead.identity.id));
     }

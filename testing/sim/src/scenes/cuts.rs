@@ -316,6 +316,15 @@ fn shares_even_out_though_the_giver_and_the_taker_have_lost_each_other() {
 }
 
 #[test]
+fn an_operator_moves_an_actor_between_two_nodes_that_have_lost_each_other() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.part(1, 2);
+        world.place(SAVED, 2)
+    });
+}
+
+#[test]
 fn the_rest_of_a_door_hands_over_once_its_target_is_full() {
     tell_with(with_doors, |world| {
         world.place(SAVED, 0)?;

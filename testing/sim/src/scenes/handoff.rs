@@ -382,7 +382,7 @@ fn the_copies_of_a_letter_that_reach_its_old_owner_together_are_redirected_once(
         world.place(SAVED, 0)?;
         world.place(KEEPER, 1)?;
         let seat = world.sit_at(0, SAVED)?;
-        world.delay_packets(0, 1, 2500 * MILLISECOND);
+        world.congest_link(0, 1, 2500 * MILLISECOND);
         world.send_from(seat, Deed::Tell(KEEPER, Deed::Nothing.into()))?;
         world.run_for(2 * SECOND)?;
         world.place(KEEPER, 2)?;

@@ -540,6 +540,7 @@ fn nor_does_a_salvage_that_hands_the_sender_back_to_its_source() {
         world.order(1, Command::Unpark);
         world.until_step("handed")?;
         world.cut(1, source, 3600 * SECOND);
+        world.network.drops_detoured_moves = true;
         world.stand_up(seat)?;
         world.run_for(50 * SECOND)?;
         world.objects.stored.extend(copy);

@@ -143,6 +143,63 @@ fn nor_do_they_if_a_firewall_between_them_refuses_dials() {
     });
 }
 
+/// The `cut` parts the first two zones, and then a node loses its power. It is the one of its
+/// `zone` with most nodes of the first two right after it on the ring, which are its coordinators.
+fn die_between_parted_zones(
+    world: &mut World,
+    zone: Host,
+    cut: impl FnOnce(&mut World) -> Verdict,
+) -> Verdict {
+    let parted = |it: &Host| world.ring_after(*it).iter().take_while(|it| *it % 3 != 2).count();
+    let host = world.zone_of(zone).into_iter().max_by_key(parted).expect("the zone has nodes");
+    (0..4).try_for_each(|actor| world.place(actor, host))?;
+    let gateways = (0..15).filter(|it| *it != host).zip(0..8);
+    let seats = gateways.map(|(gateway, actor)| world.sit_at(gateway, actor));
+    let seats: [Seat; 8] = seats.collect::<Result<Vec<_>, _>>()?.try_into().ok().expect("eight");
+    let nodes: Vec<NodeId> = (0..15).filter_map(|host| world.node_on(host)).collect();
+    cut(world)?;
+    world.power_off(host)?;
+    let waits = world.longest_waits(seats, 8 * SECOND)?;
+    let dead = Vec::from_iter((0..15).filter(|it| world.directory.has_given_up(nodes[*it])));
+    ensure!(dead == [host], Undisturbed, "{dead:?} are given up, and n{host} has died");
+    ensure!(waits.iter().all(|it| *it < 5 * SECOND), Progress, "waits of {waits:?}");
+    Ok(())
+}
+
+#[test]
+fn the_actors_of_a_node_that_dies_while_two_zones_are_parted_answer_within_five_seconds() {
+    tell_balanced(three_zones, |world| {
+        let (zone, after) = (world.plan.seed % 4, world.rng.u64(..6 * SECOND));
+        die_between_parted_zones(world, zone.min(2) as Host, |world| {
+            cut_two_zones(world);
+            world.run_for(after)
+        })
+    });
+}
+
+#[test]
+fn so_they_do_if_it_dies_at_the_moment_of_the_cut() {
+    tell_balanced(three_zones, |world| {
+        world.network.firewall_until = world.plan.seed % 2 * MINUTE;
+        die_between_parted_zones(world, 2, |world| {
+            cut_two_zones(world);
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn so_they_do_if_the_cut_loses_packets_only_one_way() {
+    tell_balanced(three_zones, |world| {
+        die_between_parted_zones(world, 2, |world| {
+            for from in world.zone_of(0) {
+                world.zone_of(1).into_iter().for_each(|to| world.cut(from, to, MINUTE));
+            }
+            world.run_for(3 * SECOND)
+        })
+    });
+}
+
 /// Neither a drained node nor a new one has a log that could commit.
 #[test]
 fn nor_do_they_give_up_a_node_that_drains_or_one_that_starts() {

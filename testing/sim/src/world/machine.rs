@@ -403,7 +403,8 @@ impl World {
             }
             Action::Front(action) => self.steer_node(id, action),
             Action::Send { message, .. }
-                if self.network.drops_detoured_logs && message.is_detoured_log() => {}
+                if (self.network.drops_detoured_logs && message.is_detoured_log())
+                    || (self.network.drops_detoured_moves && message.is_detoured_move()) => {}
             Action::Send { to, message } => self.send(id, to, message),
             Action::Link { node, .. } => self.link(id, node),
             Action::LinkWhenNeeded { node, .. } => self.introduce(id, node),

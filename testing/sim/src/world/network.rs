@@ -50,12 +50,16 @@ pub(crate) struct Network {
     pub(crate) firewall_until: Micros,
     /// In a story, whether no log gets through by a detour.
     pub(crate) drops_detoured_logs: bool,
+    /// The same for moves.
+    pub(crate) drops_detoured_moves: bool,
     /// In a story, how much longer a message takes from one zone to another.
     pub(crate) between_zones: Micros,
     /// In a story, whether links outlast every cut.
     keeps_links: bool,
     /// In a story, the machine whose mail waits, both ways, and until when.
     late_mail: Option<(Host, Micros)>,
+    /// In a story, the direction of a link in which everything waits though no packet is lost, and until when.
+    congested: Option<([Host; 2], Micros)>,
     /// In a story, copies of the letters that were sent, with their nodes, as a frozen node might have them.
     pub(crate) frozen_letters: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
 }
@@ -63,7 +67,8 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn heal(&mut self) {
         self.cuts.clear();
-        (self.firewall_until, self.drops_detoured_logs) = (0, false);
+        (self.firewall_until, self.drops_detoured_logs, self.drops_detoured_moves) =
+            (0, false, false);
     }
 
     fn cut_until(&self, from: Host, to: Host) -> Micros {
@@ -232,6 +237,11 @@ impl World {
         {
             arrival = arrival.max(until);
         }
+        if let Some((hosts, until)) = self.network.congested
+            && [from, to].map(|node| self.hosts[&node]) == hosts
+        {
+            arrival = arrival.max(until);
+        }
         let Some(pipe) = self.network.pipes.get_mut(&(from, to)) else { return };
         let overtakes =
             |(at, ahead): &&(Micros, Frame)| *at > arrival && is_mail(ahead) && !is_mail(&frame);
@@ -325,6 +335,12 @@ impl World {
         self.cut(from, to, span);
     }
 
+    /// Has all that is sent from now on wait, as behind a long message. That begins no detour.
+    #[cfg(test)]
+    pub(crate) fn congest_link(&mut self, from: Host, to: Host, span: Micros) {
+        self.network.congested = Some(([from, to], self.now() + span));
+    }
+
     #[cfg(test)]
     pub(crate) fn thaw_letters(&mut self) {
         for (from, to, bytes) in self.network.frozen_letters.take().unwrap_or_default() {
@@ -353,7 +369,11 @@ impl World {
     pub(crate) fn cut_for_good(&mut self, ways: &[(Host, Host)]) {
         self.network.lasting_cuts = ways.to_vec();
         let until = self.now() + TIME_FOR_A_DETOUR;
-        ways.iter().for_each(|&(from, to)| self.note_unheard([from, to], until));
+        // The others are yet to join.
+        let machines = self.machines.len();
+        for &(from, to) in ways.iter().filter(|(from, to)| *from.max(to) < machines) {
+            self.note_unheard([from, to], until);
+        }
     }
 }
 

@@ -37,7 +37,8 @@ pub(crate) const TIMEOUTS_ALONE: u32 = 5;
 /// nodes.
 pub(crate) const TIMEOUTS_BUSY: u32 = 6;
 /// How many timeouts are allowed to a silent node whose machine still acknowledges its pings. Its process is
-/// there, and is starved or frozen. A frozen one must still be replaced within 5 s.
+/// there, and is starved or frozen. A frozen one must still be replaced within 5 s. One that answers through
+/// others, and whose log doesn't commit, gets as many.
 pub(crate) const TIMEOUTS_STALLED: u32 = 2;
 /// A path counts as lossy for this long after it has held up a ping.
 pub(crate) const LOSS_COUNTS_FOR: Duration = ms(30_000);

@@ -220,7 +220,7 @@ impl Proof {
             ProofMessage::TryToStore(bytes) => self.begin_trial(cx, from, bytes),
             ProofMessage::Stored(bytes) => self.trials.hear(from, bytes),
             ProofMessage::Look { .. } if self.was_outvoted || cx.store.is_stale() => {}
-            ProofMessage::Look { number, key, .. } => self.looker.look(cx, (from, number), key),
+            ProofMessage::Look { number, key } => self.looker.look(cx, (from, number), key),
             ProofMessage::Seen(number, sight) => {
                 self.is_disputed |= sight == Sight::Missing;
                 self.sightings.hear(cx, from, number, sight);

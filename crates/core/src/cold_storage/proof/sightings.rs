@@ -52,7 +52,7 @@ impl Sightings {
             self.asked += 1;
             let unseen = Unseen { upload, key, lookers, heard, ask_at: cx.after(patience) };
             let others = if is_large { Vec::new() } else { verifiers(cx) };
-            unseen.ask(cx, self.asked, others, false);
+            unseen.ask(cx, self.asked, others);
             self.unseen.insert(self.asked, unseen);
         }
         self.unseen.retain(|number, unseen| unseen.goes_on(cx, *number));
@@ -86,17 +86,17 @@ impl Unseen {
             return self.fail(cx, why);
         }
         self.lookers = lookers(cx);
-        self.ask(cx, number, verifiers(cx), true);
+        self.ask(cx, number, verifiers(cx));
         self.ask_at = cx.after(LOOK_AGAIN_AFTER);
         true
     }
 
     /// Asks the lookers, and these `others`.
-    fn ask(&self, cx: &mut Context, number: u64, others: Vec<NodeId>, is_repeat: bool) {
+    fn ask(&self, cx: &mut Context, number: u64, others: Vec<NodeId>) {
         let nodes = BTreeSet::from_iter(others.into_iter().chain(self.lookers.clone()));
         for node in nodes.into_iter().filter(|it| self.heard.get(it) != Some(&Sight::Found)) {
             let key = self.key.clone();
-            cx.send(node, Traffic::Proof(ProofMessage::Look { number, key, is_repeat }));
+            cx.send(node, Traffic::Proof(ProofMessage::Look { number, key }));
         }
     }
 

@@ -339,7 +339,7 @@ impl Forwarder {
     }
 
     fn send(&mut self, to: NodeId, message: FrontMessage) {
-        let message = PeerMessage(Traffic::Front(message), Default::default());
+        let message = PeerMessage(Traffic::Front(message), Default::default(), Default::default());
         self.actions.push_back(Action::Send { to, message });
     }
 
