@@ -87,7 +87,7 @@ impl Network {
         let silence = format!("rule add pref 1 fwmark {SILENCE_MARK} blackhole\n");
         let local = "rule add pref 2 lookup local\nrule del pref 0\n";
         network.outside.run("ip", &(silence + local))?;
-        let count = format!("iifname != \"{OUTSIDE}\" oifname != \"{OUTSIDE}\" counter");
+        let count = format!("iif != \"{OUTSIDE}\" oif != \"{OUTSIDE}\" counter");
         let chain = format!("chain count {{ type filter hook forward priority 1;\n{count}\n}}");
         network.firewall(&format!("table bridge peers {{\n{chain}\n}}\n"))?;
         Ok(network)

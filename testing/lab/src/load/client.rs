@@ -29,6 +29,8 @@ pub(super) struct Io {
     pub(super) source: Option<Ipv4Addr>,
     pub(super) tls: Option<Arc<ClientConfig>>,
     pub(super) buffer: Vec<u8>,
+    /// The messages of the frame that is being sent.
+    pub(super) messages: Vec<Vec<u8>>,
     /// The sockets of clients that vanished in silence. Closing one would break that.
     pub(super) silenced: Vec<TcpStream>,
 }
@@ -163,18 +165,18 @@ impl Client {
     pub(super) fn pump(&mut self, io: &mut Io, shared: &mut Shared) {
         loop {
             self.handle_events(io, shared);
-            self.queue_frames();
+            self.queue_frames(&mut io.messages);
             let flush = |c: &mut Connection| Some((c.link, c.socket.flush().err()?));
             let Some((link, error)) = self.connections.iter_mut().find_map(flush) else { return };
             self.broke(link, &error.to_string(), shared);
         }
     }
 
-    fn queue_frames(&mut self) {
-        let (now, mut messages) = (Instant::now(), Vec::new());
+    fn queue_frames(&mut self, messages: &mut Vec<Vec<u8>>) {
+        let now = Instant::now();
         while let Some((link, frame)) = self.session.poll_frame(now) {
             if let Some(place) = self.place_of(link) {
-                binary::queue_client(&frame, &mut messages);
+                binary::queue_client(&frame, messages);
                 messages.iter().for_each(|message| self.connections[place].socket.send(message));
                 messages.truncate(1);
                 messages[0].clear();

@@ -159,6 +159,7 @@ impl Generator {
             registry: poll.registry().try_clone()?,
             tls: brief.ca.as_deref().map(tls_config).transpose()?,
             buffer: vec![0; 64 << 10],
+            messages: Vec::new(),
             silenced: Vec::new(),
         };
         let pool = ClientPool {

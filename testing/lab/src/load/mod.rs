@@ -11,6 +11,7 @@ mod records;
 mod rhythm;
 mod shared;
 mod socket;
+mod timetable;
 
 use std::{
     collections::HashMap,

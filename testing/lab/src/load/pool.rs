@@ -1,8 +1,7 @@
 //! The clients of one generator, and the timetable of all that they do.
 
 use std::{
-    cmp::Ordering,
-    collections::{BTreeSet, BinaryHeap, HashMap, binary_heap::PeekMut},
+    collections::{BTreeSet, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -20,6 +19,7 @@ use super::{
     records::micros,
     rhythm::Rhythm,
     shared::Shared,
+    timetable::Timetable,
 };
 use crate::{
     clock::{self, NEVER, Time, seconds},
@@ -48,7 +48,7 @@ pub(super) struct Roster {
     members: Slab<Member>,
     /// What players do, and apart from that what their libraries do. Many dials can be due at once, and
     /// no player's message may wait behind those of other clients.
-    timetables: [BinaryHeap<Appointment>; 2],
+    timetables: [Timetable<Appointment>; 2],
     /// The newest client in each slot.
     by_slot: HashMap<u32, usize>,
     by_joined_slot: BTreeSet<(u32, usize)>,
@@ -63,36 +63,18 @@ struct Member {
     rhythm: Option<Rhythm>,
     /// The earliest `Duty::Session` in the timetable.
     session_due: Time,
+    /// When its session next needs that. An answer puts it off, so most such duties come too early.
+    deadline: Time,
 }
 
-/// The earliest is the greatest.
-#[derive(Eq)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Appointment {
-    due: Time,
     key: Key,
     index: u32,
     duty: Duty,
 }
 
-impl Ord for Appointment {
-    fn cmp(&self, other: &Self) -> Ordering {
-        other.due.cmp(&self.due)
-    }
-}
-
-impl PartialOrd for Appointment {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Appointment {
-    fn eq(&self, other: &Self) -> bool {
-        self.due == other.due
-    }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Duty {
     Session,
     Play,
@@ -122,17 +104,26 @@ impl Roster {
     }
 
     pub(super) fn next_due(&self) -> Time {
-        self.timetables.iter().filter_map(BinaryHeap::peek).map(|it| it.due).fold(NEVER, Time::min)
+        self.timetables.iter().map(Timetable::next_due).fold(NEVER, Time::min)
     }
 
     fn in_slot(&self, slot: u32) -> Option<usize> {
         self.by_slot.get(&slot).copied()
     }
 
+    fn plan_session(&mut self, index: usize) {
+        let Member { session_due, deadline, .. } = &mut self.members[index];
+        let deadline = *deadline;
+        if deadline < *session_due {
+            *session_due = deadline;
+            self.plan(deadline, index, Duty::Session);
+        }
+    }
+
     fn plan(&mut self, due: Time, index: usize, duty: Duty) {
         let (key, index) = (self.members[index].client.player.key, index as u32);
         let may_dial = matches!(duty, Duty::Session | Duty::ComeBack);
-        self.timetables[usize::from(may_dial)].push(Appointment { due, key, index, duty });
+        self.timetables[usize::from(may_dial)].add(due, Appointment { key, index, duty });
     }
 }
 
@@ -160,8 +151,14 @@ impl ClientPool {
         self.roster.by_joined_slot.insert((player.seat.joins, index));
         self.roster.logging_in += 1;
         let client = Client::new(index, session, player);
-        let member =
-            Member { client, random, login_due: Some(due), rhythm: None, session_due: NEVER };
+        let member = Member {
+            client,
+            random,
+            login_due: Some(due),
+            rhythm: None,
+            session_due: NEVER,
+            deadline: NEVER,
+        };
         self.roster.members.insert(member);
         self.with(index, |_, _, _| {});
     }
@@ -187,10 +184,8 @@ impl ClientPool {
         }
         let needs_rhythm = can_play && member.rhythm.is_none();
         let deadline = member.client.session.deadline().map_or(NEVER, clock::of);
-        if deadline < member.session_due {
-            member.session_due = deadline;
-            self.roster.plan(deadline, index, Duty::Session);
-        }
+        member.deadline = deadline;
+        self.roster.plan_session(index);
         if let Some(started_at) = self.started_at.filter(|_| needs_rhythm) {
             self.start_playing(index, started_at);
         }
@@ -220,10 +215,8 @@ impl ClientPool {
     }
 
     fn do_next_in(&mut self, timetable: usize, now: Time) -> bool {
-        let first = self.roster.timetables[timetable].peek_mut().filter(|it| it.due <= now);
-        let Some(Appointment { due, key, index, duty }) = first.map(PeekMut::pop) else {
-            return false;
-        };
+        let first = self.roster.timetables[timetable].take_due(now);
+        let Some((due, Appointment { key, index, duty })) = first else { return false };
         let index = index as usize;
         let is_here = self.roster.members.get(index).is_some_and(|m| m.client.player.key == key);
         let is_over = due >= self.shared.timed_until
@@ -276,7 +269,10 @@ impl ClientPool {
         match duty {
             Duty::Session if due == member.session_due => {
                 member.session_due = NEVER;
-                self.with(index, Client::handle_timeout);
+                match member.deadline > due {
+                    true => self.roster.plan_session(index),
+                    false => self.with(index, Client::handle_timeout),
+                }
             }
             Duty::Play | Duty::Probe if member.client.player.can_play() => {
                 match duty {

@@ -1,7 +1,7 @@
 //! A client's WebSocket, with or without TLS, that never blocks.
 
 use std::{
-    io::{self, Cursor, ErrorKind, Read, Write},
+    io::{self, Cursor, ErrorKind, IoSlice, Read, Write},
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
     os::fd::AsRawFd,
     sync::Arc,
@@ -87,7 +87,7 @@ impl Socket {
     pub(crate) fn flush(&mut self) -> io::Result<()> {
         loop {
             let written = match &mut self.tls {
-                Some(tls) if tls.wants_write() => tls.write_tls(&mut self.tcp).map(drop),
+                Some(tls) if tls.wants_write() => tls.write_tls(&mut Sender(&self.tcp)).map(drop),
                 None if !self.unsent.is_empty() => {
                     self.tcp.write(&self.unsent).map(|count| drop(self.unsent.drain(..count)))
                 }
@@ -143,7 +143,11 @@ impl Socket {
         let header = FrameHeader { opcode, mask: Some(mask), ..FrameHeader::default() };
         let mut frame = Vec::with_capacity(14 + payload.len());
         header.format(payload.len() as u64, &mut frame).expect("a vector takes any write");
-        frame.extend(payload.iter().enumerate().map(|(at, byte)| byte ^ mask[at % 4]));
+        let start = frame.len();
+        frame.extend_from_slice(payload);
+        for word in frame[start..].chunks_mut(mask.len()) {
+            word.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        }
         self.queue(&frame);
     }
 
@@ -207,6 +211,26 @@ impl Socket {
         if !rest.is_empty() {
             self.unparsed = rest.into();
         }
+        Ok(())
+    }
+}
+
+/// Writes a single record with `send`, which is cheaper than `writev`.
+struct Sender<'a>(&'a TcpStream);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [only] => self.0.write(only),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

@@ -21,6 +21,9 @@ use crate::{
     workload::{Pick, Then},
 };
 
+/// More drains than this are polled less often. A status costs the machine about a millisecond.
+const POLLED_AT_FULL_PACE: usize = 3;
+
 /// What the lab has seen of a node since the order to drain it.
 #[derive(Default)]
 struct Progress {
@@ -141,7 +144,7 @@ impl Director<'_> {
         let from = order.from;
         let loop_time = || Some(LoopTime::of(self.here().ok()?.pid(node).ok()?));
         let loop_time_before = loop_time();
-        let poll_every = Duration::from_millis(20) * at_once.div_ceil(10) as u32;
+        let poll_every = Duration::from_millis(20) * at_once.div_ceil(POLLED_AT_FULL_PACE) as u32;
         let end = self.keep_deadline(order, || self.follow_drain(order, poll_every, &mut progress));
         let took = self.since(from);
         progress.phases.loop_time =
