@@ -10,6 +10,7 @@ use std::{
     path::{Path, PathBuf},
     process::Command,
     thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -20,7 +21,7 @@ use nix::{
 };
 use rustix::process;
 
-use super::{Cluster, tethered};
+use super::{Cluster, LoopTime, tethered};
 
 /// The cores that a pinned process shares with others, where nodes outnumber cores.
 const GROUP: usize = 4;
@@ -30,9 +31,16 @@ const SERVICE_PARTS: usize = 16;
 const TRIAL_SYNCS: usize = 50;
 /// By how much one step of niceness changes a thread's share, in Linux.
 const WEIGHT_PER_NICENESS: f64 = 1.25;
-/// The niceness of what stands for other machines than the nodes', and the least that a node's thread gets.
+/// The niceness of what stands for other machines than the nodes'.
 const BEFORE_THE_NODES: i32 = -10;
-const FOREMOST_IN_A_NODE: i32 = BEFORE_THE_NODES + 1;
+/// That of a usual loop where nodes outnumber cores. It yields to the kernel's threads, for which etcd's syncs wait.
+const USUAL_IN_A_NODE: i32 = 4;
+/// By how many steps a node's thread can be less nice than that.
+const MOST_STEPS: i32 = 9;
+/// A thread that runs for less than this share of the time only stands by.
+const LEAST_RUNNING: f64 = 0.002;
+/// A loop that never sleeps counts as one that does for this share of the time.
+const LEAST_ASLEEP: f64 = 0.05;
 
 /// For a thread that stands for another machine, which wouldn't queue for the nodes' cores. This
 /// takes privileges, and can do without.
@@ -99,22 +107,25 @@ impl Cluster {
     /// Where nodes outnumber cores, weighs their threads so that none starves which a machine of its
     /// own would run at once.
     ///
-    /// A scheduler is fair to threads, so the loop of a node with a hot room or a drain is weighed by the
-    /// time that it used since the last call. And a worker, which yields to its own node's loop, would here
-    /// yield to those of all nodes.
-    pub fn weigh(&self, known: &mut KnownThreads) {
+    /// A scheduler is fair to threads, so the loop of a node with a hot room or a drain is weighed by what it
+    /// has needed since the last call. And a worker, which yields to its own node's loop, would here
+    /// yield to those of all nodes. The `clients` processes and etcd go only just before all of those, or a hot
+    /// room would starve beside them.
+    pub fn weigh(&self, known: &mut KnownThreads, clients: impl Iterator<Item = u32>) {
         let nodes = self.running();
         if !is_crowded(nodes.len()) {
             return;
         }
+        for (id, _) in clients.chain(self.directory().pids()).flat_map(threads_of) {
+            set_niceness(id, USUAL_IN_A_NODE - MOST_STEPS - 1);
+        }
         let threads = nodes.iter().filter_map(|node| self.pid(node).ok()).flat_map(threads_of);
-        let mut used = Vec::from_iter(threads.filter_map(|(id, path)| known.look_at(id, &path)));
-        used.sort_unstable_by_key(|(_, used)| *used);
-        let usual = used.get(used.len() * 3 / 4).map_or(0, |(_, used)| *used).max(1) as f64;
-        for (id, used) in used {
-            // With a weight in mere proportion, a loop that has fallen behind would stay there.
-            let steps = (used as f64 / usual).powi(2).log(WEIGHT_PER_NICENESS);
-            set_niceness(id, (-steps as i32).clamp(FOREMOST_IN_A_NODE, 0));
+        let mut needs = Vec::from_iter(threads.filter_map(|(id, path)| known.look_at(id, &path)));
+        needs.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
+        let usual = needs.get(needs.len() / 2).map_or(1.0, |(_, need)| *need);
+        for (id, need) in needs {
+            let steps = (need / usual).log(WEIGHT_PER_NICENESS) as i32;
+            set_niceness(id, USUAL_IN_A_NODE - steps.clamp(0, MOST_STEPS));
         }
     }
 
@@ -175,28 +186,35 @@ fn pin_thread(thread: Pid, to: &[usize]) -> Result<()> {
     }
 }
 
-/// The threads that [`Cluster::weigh`] has seen. For a loop it has the nanoseconds that this had run.
+/// The threads that [`Cluster::weigh`] has seen, and for each loop its times at the last look.
 #[derive(Default)]
-pub struct KnownThreads(HashMap<i32, Option<u64>>);
+pub struct KnownThreads(HashMap<i32, Option<(Instant, LoopTime)>>);
 
 impl KnownThreads {
-    /// For a loop, returns how long it has run since the last look. Any other thread is weighed once.
-    fn look_at(&mut self, id: i32, folder: &Path) -> Option<(i32, u64)> {
-        let read = |file| fs::read_to_string(folder.join(file)).ok();
-        let used = || read("schedstat")?.split(' ').next()?.parse::<u64>().ok();
+    /// For a loop that has run since the last look, returns its [`need`]. Any other thread is weighed once.
+    fn look_at(&mut self, id: i32, folder: &Path) -> Option<(i32, f64)> {
+        let times = || (Instant::now(), LoopTime::of_thread(folder));
         let first_look = || {
-            match read("comm")?.split(['-', '\n']).next()? {
-                "loop" | "clients" | "sockets" => return used(),
-                "quick" | "slow" | "store" => set_niceness(id, FOREMOST_IN_A_NODE),
-                "bulk" => set_niceness(id, 0),
+            match fs::read_to_string(folder.join("comm")).ok()?.split(['-', '\n']).next()? {
+                "loop" | "clients" | "sockets" => return Some(times()),
+                "quick" | "slow" | "store" => set_niceness(id, USUAL_IN_A_NODE - MOST_STEPS),
+                "bulk" => set_niceness(id, USUAL_IN_A_NODE),
                 _ => {}
             }
             None
         };
-        let before = self.0.entry(id).or_insert_with(first_look).as_mut()?;
-        let now = used()?;
-        Some((id, now.saturating_sub(std::mem::replace(before, now))))
+        let last = self.0.entry(id).or_insert_with(first_look).as_mut()?;
+        let (before, now) = (std::mem::replace(last, times()), *last);
+        let (span, time) = (now.0 - before.0, now.1.since(before.1));
+        (time.running > span.mul_f64(LEAST_RUNNING)).then(|| (id, need(time, span)))
     }
+}
+
+/// How long a loop has run for the time that it has slept. What it has used would not do, since a loop that
+/// is starved uses little, and would stay so.
+fn need(LoopTime { running, queued }: LoopTime, span: Duration) -> f64 {
+    let asleep = span.saturating_sub(running + queued);
+    running.div_duration_f64(asleep.max(span.mul_f64(LEAST_ASLEEP)))
 }
 
 /// Each with its folder in `/proc`.
@@ -207,4 +225,13 @@ pub(super) fn threads_of(pid: u32) -> impl Iterator<Item = (i32, PathBuf)> {
 
 fn set_niceness(thread: i32, niceness: i32) {
     let _ = process::setpriority_process(process::Pid::from_raw(thread), niceness);
+}
+
+#[test]
+fn a_starved_loop_needs_more_than_one_that_uses_more_and_keeps_up() {
+    let need_of = |running, queued| {
+        let [running, queued] = [running, queued].map(Duration::from_millis);
+        need(LoopTime { running, queued }, Duration::from_secs(1))
+    };
+    assert!(need_of(40, 940) > 2.0 * need_of(100, 400));
 }

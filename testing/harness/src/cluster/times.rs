@@ -1,6 +1,6 @@
 //! Where the time of a machine and of a node's event loop goes, as the kernel counts it.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -48,15 +48,20 @@ impl LoopTime {
     pub fn of(pid: u32) -> Self {
         let mut sum = Self::default();
         for (_, folder) in threads_of(pid) {
-            let read = |file| fs::read_to_string(folder.join(file)).unwrap_or_default();
-            if read("comm") == "loop\n" {
-                let stat = read("schedstat");
-                let mut times = stat.split(' ').flat_map(str::parse).map(Duration::from_nanos);
-                sum.running += times.next().unwrap_or_default();
-                sum.queued += times.next().unwrap_or_default();
+            if fs::read_to_string(folder.join("comm")).is_ok_and(|it| it == "loop\n") {
+                let Self { running, queued } = Self::of_thread(&folder);
+                (sum.running, sum.queued) = (sum.running + running, sum.queued + queued);
             }
         }
         sum
+    }
+
+    /// Of the thread that has this folder in `/proc`.
+    pub(super) fn of_thread(folder: &Path) -> Self {
+        let stat = fs::read_to_string(folder.join("schedstat")).unwrap_or_default();
+        let mut times = stat.split(' ').flat_map(str::parse).map(Duration::from_nanos);
+        let [running, queued] = std::array::from_fn(|_| times.next().unwrap_or_default());
+        Self { running, queued }
     }
 
     /// What was added after `earlier`.

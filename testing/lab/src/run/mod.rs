@@ -385,7 +385,7 @@ impl Run<'_> {
         loop {
             let is_last =
                 stop.recv_timeout(at.since(clock::now())) != Err(mpsc::RecvTimeoutError::Timeout);
-            self.cluster.weigh(&mut thread_times);
+            self.cluster.weigh(&mut thread_times, generators.pids());
             watch::look(director.watch, self.cluster, generators, is_last);
             if let Err(error) = self.cluster.check_processes() {
                 director.fail(format!("{error:#}"));
