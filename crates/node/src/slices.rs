@@ -5,13 +5,26 @@
 //! From Linux 6.12 on, a thread with a shorter slice goes first, and its share of
 //! the core stays the same. `journal/worst-waits.md` has the figures.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use crate::tuning::event_loop::SHORT_SLICE;
 
+static ARE_SHORT: AtomicBool = AtomicBool::new(true);
+
+/// A node whose loop goes in steps waits for milliseconds anyway, and probably shares its cores. Short slices would
+/// only have its threads interrupted more often. This is called before they start.
+pub(crate) fn choose(step: Option<Duration>) {
+    ARE_SHORT.store(step.is_none(), Relaxed);
+}
+
 /// For the calling thread, and those that it starts.
 pub(crate) fn shorten() {
-    ask_for(SHORT_SLICE);
+    if ARE_SHORT.load(Relaxed) {
+        ask_for(SHORT_SLICE);
+    }
 }
 
 /// Gives the calling thread the usual slice again.
