@@ -42,6 +42,7 @@ So somebody waits for five writes in six. Only placing actors beside their clien
 | The first 24 bytes of a frame are never abbreviated, so it can be routed unexpanded. | | No byte in mail, whose first bytes are ids. |
 
 Together these should be about 3% of the machine. That is an estimate from the profile, and no run in turn has confirmed it.
+One run each of test builds, on 16 nodes of a busy machine and with [the new detours](detours.md) too, gave 1,460 µs a message before and 1,440 after, which is within the noise.
 
 ## What was tried or weighed, and left
 
@@ -58,5 +59,5 @@ A small program had 100 processes, each in its own network namespace, exchange t
 - **UDP** was our first guess at a large gain. But most of a write is the packet's way through the network, which a datagram takes too. It would need its own acknowledgements, resends, encryption and firewall rule, for about 3% of the machine.
 - **Confirmations of letters** could wait longer for company. At three messages a second a wait of 400 ms would save 4% of the writes, and it comes close to the first resend.
 - **The unbuffered interface of rustls** still allocates for each record, and would save one copy, which is 0.4%.
-- **One header on a link's writes,** in place of `Waiting`, `Echo` and `Behind`, was [weighed again](lateness.md) and again not built. Those three made no write in the count above, and took about 0.1% of the machine in the drain of `fleet-200`, whose players waited for half a minute.
+- **One header on a link's writes,** in place of `Waiting`, `Echo` and `Behind`, was [weighed again](lateness.md) and again not built. Those three made next to no write in the count above, whose nodes were not late. In the late drain of `fleet-200` their own code took about 0.1% of the machine, and their writes were not counted.
   `Waiting` and `Echo` matter just when a link has no write to carry a header, or its writes don't arrive. `Behind` could be a bit in the header, but an owner without a lease writes nothing.

@@ -37,7 +37,7 @@ We did not let pings take detours. A node that reaches only a draining one can't
 
 | | before | now |
 | --- | --- | --- |
-| 12 real nodes; the death that has most coordinators in the cut zones, 4 or 6 s after the cut | not recovered in 6 of 6 | 1.4 to 2.2 s in 6 |
+| 12 real nodes; the death that has most coordinators in the cut zones, 4 or 6 s after the cut | not recovered in 6 of 6, among 15 nodes | 1.4 to 2.2 s in 6 |
 | a random death at the moment of the cut | | 1.6 to 2.2 s in 4 |
 | players' longest wait from the cut alone | about 2 s | 1.0 s |
 | 15 simulated nodes, 100 seeds, half of them with the death at the moment of the cut | | 1.4 to 4.2 s |
