@@ -108,13 +108,13 @@ impl Backend {
         let is_small = parts.iter().map(Bytes::len).sum::<usize>() as u64 <= SMALL_BYTES;
         let writes = (is_small && folder.is_some()).then(|| self.writes.clone());
         let put = async move {
+            if let Some(root) = folder {
+                return folder::write(&root, &key, parts).await;
+            }
             let version = store.put(&path, parts.into_iter().collect()).await?.version;
             // A bucket whose versioning is suspended calls every version "null".
             keeps_versions.store(version.is_some_and(|it| it != "null"), Relaxed);
-            match folder {
-                Some(root) => folder::sync_way_to(&root, &key).await,
-                None => Ok(()),
-            }
+            Ok(())
         };
         Ok(async move {
             match writes {

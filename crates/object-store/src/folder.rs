@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Write},
     ops::Range,
     path::{Path, PathBuf},
     time::Duration,
@@ -20,6 +20,8 @@ use crate::{lanes::Deadline, patience::Patience};
 const ABANDONED: Duration = Duration::from_secs(3600);
 /// A file is read in pieces of this size, so that a slow read can be told from one that hangs.
 const PIECE_BYTES: usize = 256 << 10;
+/// A file is synced whenever this much more of it has been written.
+const SYNCED_BYTES: usize = 512 << 10;
 
 /// Also returns the folder as a prefix. The library is not given it as a root, because then the
 /// folder would have to be there now.
@@ -102,15 +104,47 @@ impl Opened {
     }
 }
 
-/// The library syncs a file, its folder, and the folders that it made itself. One that another put
-/// has only just made may not be durable yet.
-pub(crate) async fn sync_way_to(root: &Path, key: &str) -> Result<(), Error> {
-    // Windows can't open a folder as a file.
-    if cfg!(windows) {
-        return Ok(());
+/// Writes an object as a draft, and renames that. The library would sync it all at once, and a log on the same
+/// disk would wait behind that for many milliseconds.
+pub(crate) async fn write(root: &Path, key: &str, parts: Vec<Bytes>) -> Result<(), Error> {
+    let path = root.join(key);
+    // A folder that another write has only just made may not be durable yet. Windows can't open one as a file.
+    let above = Path::new(key).ancestors().skip(1).filter(|_| !cfg!(windows));
+    let above = Vec::from_iter(above.map(|it| root.join(it)));
+    blocking(move || {
+        let (file, draft) = create_draft(&path)?;
+        let written = write_in_pieces(file, &parts).and_then(|()| fs::rename(&draft, &path));
+        written.inspect_err(|_| _ = fs::remove_file(&draft))?;
+        above.iter().try_for_each(|folder| File::open(folder)?.sync_all())
+    })
+    .await
+}
+
+/// Its name is one that the library hides from lists.
+fn create_draft(path: &Path) -> io::Result<(File, PathBuf)> {
+    path.parent().into_iter().try_for_each(fs::create_dir_all)?;
+    let mut number = 1;
+    loop {
+        let mut draft = path.as_os_str().to_owned();
+        draft.push(format!("#{number}"));
+        match File::create_new(&draft) {
+            Err(why) if why.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            file => return Ok((file?, draft.into())),
+        }
     }
-    let above: Vec<_> = Path::new(key).ancestors().skip(2).map(|it| root.join(it)).collect();
-    blocking(move || above.iter().try_for_each(|folder| File::open(folder)?.sync_all())).await
+}
+
+fn write_in_pieces(mut file: File, parts: &[Bytes]) -> io::Result<()> {
+    let mut unsynced = 0;
+    for piece in parts.iter().flat_map(|part| part.chunks(PIECE_BYTES)) {
+        if unsynced >= SYNCED_BYTES {
+            file.sync_data()?;
+            unsynced = 0;
+        }
+        file.write_all(piece)?;
+        unsynced += piece.len();
+    }
+    file.sync_all()
 }
 
 pub(crate) async fn read(
@@ -142,7 +176,7 @@ fn read_at(mut file: &File, into: &mut [u8], offset: u64) -> io::Result<()> {
     io::Read::read_exact(&mut file, into)
 }
 
-/// The library writes an object as `KEY#1` first, and hides such drafts from every list. So the
+/// An object is written as `KEY#1` first, and such drafts are hidden from every list. So the
 /// protocol can't collect one that a crash has left. It may have the state of an actor that is deleted later.
 pub(crate) async fn keep_removing_drafts(root: PathBuf, erase_within: Duration) {
     let abandoned = ABANDONED.min(erase_within / 4);
