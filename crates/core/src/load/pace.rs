@@ -10,8 +10,9 @@ use std::time::Duration;
 use super::{Deadline, Pressure};
 use crate::api::config::Config;
 use crate::api::tuning::pace::{
-    BURST_BYTES, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY, MOST_HALVINGS,
-    OVERLOADED_DRAIN, QUICKEST_CLIENTS, QUICKEST_DRAIN, ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
+    BURST_BYTES, COPY_MARGIN, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY,
+    MOST_HALVINGS, OVERLOADED_DRAIN, QUICKEST_CLIENTS, QUICKEST_DRAIN, ROUTINE_HALVINGS,
+    SPEED_UP_TOGETHER,
 };
 use crate::time::Instant;
 
@@ -78,6 +79,8 @@ pub(crate) struct Pace {
     /// Whether the floors were last set for a deadline that was still ahead.
     is_timed: bool,
     is_draining: bool,
+    /// How long the clients of this drain take at their top pace.
+    time_for_clients: Duration,
     /// The most time that a drain plans for anything, whatever its deadline. It has one only under overload.
     pub(crate) longest_time: Duration,
     /// How many ticks have passed since the pace last delayed work that somebody waits for.
@@ -99,6 +102,7 @@ impl Pace {
             sharers: 1.0,
             is_timed: false,
             is_draining: false,
+            time_for_clients: Duration::ZERO,
             longest_time: Duration::MAX,
             copied_bytes: 0,
             idle_ticks: u32::MAX,
@@ -200,11 +204,20 @@ impl Pace {
             *shards = Bucket::default();
         } else if !self.is_draining {
             // The share may have shrunk since the tick before the drain.
-            shards.top = 0.0;
+            (shards.top, bytes.top) = (0.0, 0.0);
+            self.time_for_clients = Duration::from_secs_f64(left.clients as f64 / clients.top);
         }
         self.is_draining = drain.is_some();
+        // Data that left long before the clients would end the drain no sooner, and only crowd its targets.
+        let has_leisure =
+            self.is_draining && hurried.is_none() && self.time_for_clients > QUICKEST_DRAIN;
+        let span = if has_leisure { self.time_for_clients } else { Duration::ZERO };
         // What a drain has moved already is still part of its work.
-        shards.top = shards.top.max(share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());
+        shards.top =
+            shards.top.max(share.max(LEAST_SHARE) / span.max(QUICKEST_DRAIN).as_secs_f64());
+        let most = config.bulk_bytes_per_second as f64;
+        let enough = COPY_MARGIN * left.bytes.max(1) as f64 / span.as_secs_f64();
+        bytes.top = bytes.top.max(enough).clamp(most / f64::from(1 << FIRST_HALVINGS), most);
         self.sharers = drain.map_or(1.0, |it| self.next_sharers(it, pressure));
         self.follow(pressure, drain.is_some());
     }
@@ -277,6 +290,24 @@ mod tests {
             pace.rate(Work::Clients, Urgency::Awaited) as u32
         };
         assert_eq!([5400, 12_000].map(rate), [1600, 3000]);
+    }
+
+    #[test]
+    fn data_leaves_in_the_time_that_the_clients_take_unless_the_node_is_overloaded() {
+        let (config, pressure, now) = (Config::default(), Pressure::default(), Instant(0));
+        let times_ms = |(clients, is_overloaded)| {
+            let (mut pace, bytes, share) = (Pace::new(&config), config.bulk_bytes_per_second, 0.1);
+            let drain = one_of(1, Deadline::by_default(&config.tuning, now));
+            for _ in 0..FIRST_HALVINGS {
+                let drain = drain.map(|it| PacedDrain { is_overloaded, ..it });
+                pace.plan((&config, &pressure), Holdings { bytes, share, clients }, drain, now);
+            }
+            [(Work::Bytes, bytes as f64), (Work::Shards, share)].map(|(work, all)| {
+                (1000.0 * all / pace.rate(work, Urgency::Awaited)).round() as u32
+            })
+        };
+        let cases = [(0, false), (4800, false), (4800, true)];
+        assert_eq!(cases.map(times_ms), [[1000; 2], [2000, 3000], [1000; 2]]);
     }
 
     #[test]

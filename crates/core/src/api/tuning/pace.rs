@@ -33,6 +33,8 @@ pub(crate) const LONGEST_COPY: Duration = secs(12);
 pub(crate) const QUICKEST_DRAIN: Duration = secs(1);
 /// A node that has very many clients has a top pace at which they leave in this time.
 pub(crate) const QUICKEST_CLIENTS: Duration = secs(4);
+/// A drain copies this many times as fast as its bytes need to be gone with its clients, since moves have other steps too.
+pub(crate) const COPY_MARGIN: f64 = 1.5;
 /// An overloaded node plans its drain for this time, times the number of drains.
 pub(crate) const OVERLOADED_DRAIN: Duration = secs(6);
 /// A node counts as having this share at least, since that of a single actor's shard is next to
