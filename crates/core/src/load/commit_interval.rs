@@ -3,6 +3,9 @@
 //! A batch costs the same wake-ups and syncs whatever is in it, and a message waits for the next one. So a node
 //! halves its interval while that is cheap, and doubles it again when it gets busy. All intervals divide the
 //! configured one, so nodes at different commit intervals still cut batches together, and share syncs.
+//!
+//! Many clients who each send rarely would get a commit for nearly every message, and don't notice a millisecond.
+//! So their node keeps the configured interval.
 
 use std::time::Duration;
 
@@ -10,7 +13,7 @@ use super::{Mean, Overload};
 use crate::api::beat::Beat;
 use crate::api::config::Config;
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::log::{BUSY_LOOP, REAL_TIME_LINGERS};
+use crate::api::tuning::log::{BUSY_LOOP, EAGER_NEWS_PER_SECOND, FEW_CLIENTS, REAL_TIME_LINGERS};
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
@@ -19,6 +22,9 @@ pub(crate) struct CommitInterval {
     /// What was measured in this tick, and when that began.
     pub(crate) loop_cpu: Duration,
     pub(crate) commit: Mean,
+    /// How much news came for the node's clients, and how many clients it has.
+    pub(crate) news: u64,
+    pub(crate) clients: u64,
     since: Instant,
     real_time_until: Instant,
     /// Whether the loop comes round a tick late, although it uses little CPU time.
@@ -50,7 +56,10 @@ impl CommitInterval {
         let busy = std::mem::take(&mut self.loop_cpu).div_duration_f64(span);
         self.lacks_a_core = peak_wait >= TICK && busy < BUSY_LOOP;
         let (interval, commit) = (self.interval(config), self.commit.take().unwrap_or_default());
-        if busy > BUSY_LOOP || commit > interval * 2 {
+        let news_per_second = std::mem::take(&mut self.news) as f64 / span.as_secs_f64();
+        let are_clients_patient = self.clients > FEW_CLIENTS
+            && news_per_second < self.clients as f64 * EAGER_NEWS_PER_SECOND;
+        if are_clients_patient || busy > BUSY_LOOP || commit > interval * 2 {
             self.halvings = self.halvings.saturating_sub(1);
         } else if busy < BUSY_LOOP / 2.0
             && commit < interval * 3 / 4
@@ -80,6 +89,20 @@ mod tests {
         assert_eq!([after(50, 100), after(70, 100), after(40, 100)], [500, 1000, 1000]);
         assert_eq!([after(99, 100), after(99, 100), after(10, 1600)], [2000, 2000, 2000]);
         assert_eq!([after(10, 900), after(10, 900), after(10, 2500)], [1000, 1000, 2000]);
+    }
+
+    #[test]
+    fn a_node_of_many_clients_who_rarely_send_keeps_the_whole_interval() {
+        let config = Config::default();
+        let interval_us = |(clients, news)| {
+            let mut commit_interval = CommitInterval { clients, ..CommitInterval::default() };
+            for ticks in 1..5 {
+                commit_interval.news = news;
+                commit_interval.tick(&config, Duration::ZERO, Instant(0) + TICK * ticks);
+            }
+            commit_interval.interval(&config).as_micros()
+        };
+        assert_eq!([(2000, 50), (2000, 500), (10, 0)].map(interval_us), [2000, 500, 500]);
     }
 
     #[test]

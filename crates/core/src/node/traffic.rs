@@ -78,7 +78,9 @@ impl Node {
 
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
         let Self { cx, log, hosts, .. } = self;
-        cx.meter.mail += u64::from(matches!(traffic, Traffic::ToGateway(_)));
+        let news = u64::from(matches!(traffic, Traffic::ToGateway(_)));
+        cx.meter.mail += news;
+        cx.commit_interval.news += news;
         match traffic {
             Traffic::ToActor(envelope) => hosts.receive(cx, envelope),
             Traffic::ToGateway(dispatch) => self.partitions.dispatch(dispatch),

@@ -45,6 +45,9 @@ variable! {
 /// A node commits less often while its event loop takes more than this share of a core, and more often
 /// below half of that.
 pub(crate) const BUSY_LOOP: f64 = 0.6;
+/// A node with more clients than this commits more often only if each gets so much news in a second.
+pub(crate) const FEW_CLIENTS: u64 = 500;
+pub(crate) const EAGER_NEWS_PER_SECOND: f64 = 2.0;
 /// A log that has cut no batch for this many intervals doesn't wait for the beat.
 pub(crate) const QUIET_INTERVALS: u32 = 4;
 /// For this long after a real-time input, a node leaves no socket unread until its next commit.
