@@ -46,7 +46,7 @@ One run of `drain-one` for each row, with three drains of the hot room's node, a
 | at once | spread | 41 | 32, 28, 20 |
 | spread | spread | 31 | 19, 32, 30 |
 
-So our guess that these bursts set the worst waits was wrong. Spreading the shards is now only [a patch](attempts/spread-shards.patch). The spread attaches stayed
+So our guess that these bursts set the worst waits was wrong. Spreading the shards was dropped. *It [came back](drain-waits.md) for nodes with a quota of CPU time.* The spread attaches stayed
 for rooms with thousands of listeners, whose attaches all go to one actor. They [gain nothing there either](#two-changes-that-a-story-stopped).
 
 The stalled syncs aren't the machine's own: eight bare writers that synced 1,000 times a second each never waited over 3 ms in 20 s. So something in a run
