@@ -219,6 +219,10 @@ impl Host {
         cx.meter.turn_cpu += report.cpu_time;
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");
+        if cx.commit_interval.lacks_a_core {
+            // Any turn may then have waited for a core, and the slow lane takes only a few visits in each pass.
+            report.longest_turn = report.longest_turn.min(report.cpu_time);
+        }
         slot.usage.note_visit(&report, lane, self.shards.is_closing(id));
         let cut = std::mem::replace(&mut slot.waited_for_cut, Instant::NEVER);
         if report.turns > 0 {

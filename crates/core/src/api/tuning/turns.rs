@@ -64,6 +64,9 @@ pub(crate) const COST_OF_A_TURN: Duration = us(100);
 pub(crate) const SLICES_AHEAD: u32 = 2;
 /// While clients wait, background work gets one part of the workers' time for this many of theirs.
 pub(crate) const BACKGROUND_STRIDE: u32 = 8;
+/// An actor for which so many senders wait has a queue of its own. Among small actors it would get one visit in a
+/// round, as each of those does.
+pub(crate) const HUB_SENDERS: u32 = 200;
 /// How many background visits a lane has out at once, unless it has more workers. Their turns cost
 /// the event loop about a millisecond or two, which is what they add to a pass.
 pub(crate) const BACKGROUND_VISITS: usize = 16;

@@ -1,7 +1,7 @@
 //! Shares a lane's workers among its ready actors.
 //!
-//! The actors wait in five queues, which share the time by stride scheduling, so that none starves.
-//! One has the actors that are moving here. The others go by whether a client waits for the actor, and
+//! The actors wait in six queues, which share the time by stride scheduling, so that none starves.
+//! One has the actors that are moving here, and one the *hubs*, for which very many senders wait. The others go by whether a client waits for the actor, and
 //! by whether its last visit was modest, which is under half a slice of CPU time. Background work gets a
 //! small part while others wait, and few of its visits are out at once, which keeps the loop's passes short.
 //!
@@ -25,14 +25,16 @@ use crate::time::Instant;
 pub(in crate::host) enum Class {
     Move,
     Client,
+    Hub,
     Background,
 }
 
 /// Each queue's class, and whether its actors are modest.
-const QUEUES: [(Class, bool); 5] = [
+const QUEUES: [(Class, bool); 6] = [
     (Class::Client, true),
     (Class::Move, true),
     (Class::Client, false),
+    (Class::Hub, false),
     (Class::Background, true),
     (Class::Background, false),
 ];
@@ -58,6 +60,12 @@ struct Queue {
     by_start: BinaryHeap<Reverse<Waiting>>,
 }
 
+impl Queue {
+    fn len(&self) -> usize {
+        self.by_arrival.len() + self.by_start.len()
+    }
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Waiting {
     /// Zero for a modest actor.
@@ -66,6 +74,7 @@ struct Waiting {
     actor: ActorId,
     since: Instant,
     cost: Duration,
+    senders: u32,
 }
 
 /// An actor whose turn has come. It may no longer be ready.
@@ -84,21 +93,21 @@ pub(super) struct Place {
 }
 
 impl LaneQueue {
-    /// Queues an actor whose last visit in this lane had this `cost`, and ended at `virtual_end`.
+    /// Queues an actor whose last visit in this lane had this `cost` for so many `senders`, and ended at `virtual_end`.
     pub(super) fn push(
         &mut self,
         (actor, class): (ActorId, Class),
-        (cost, virtual_end): (Duration, Duration),
+        (cost, senders, virtual_end): (Duration, u32, Duration),
         since: Instant,
     ) {
-        let is_modest = class == Class::Move || cost < SLICE / 2;
+        let is_modest = class == Class::Move || (class != Class::Hub && cost < SLICE / 2);
         let index = QUEUES.iter().position(|it| *it == (class, is_modest));
         self.queued += 1;
         let virtual_start =
             if is_modest { Duration::ZERO } else { self.virtual_start(virtual_end) };
         let queue = &mut self.queues[index.expect("every class has its queues")];
         queue.pass = queue.pass.max(self.pass);
-        let waiting = Waiting { virtual_start, number: self.queued, actor, since, cost };
+        let waiting = Waiting { virtual_start, number: self.queued, actor, since, cost, senders };
         match is_modest {
             true => queue.by_arrival.push_back(waiting),
             false => queue.by_start.push(Reverse(waiting)),
@@ -111,11 +120,12 @@ impl LaneQueue {
             return None;
         }
         let takes_background = self.background_visits < BACKGROUND_VISITS.max(workers);
+        let waiting = self.queues.iter().map(Queue::len).sum::<usize>() as u32;
         let (queue, (class, is_modest)) = (self.queues.iter_mut().zip(QUEUES))
-            .filter(|(queue, _)| queue.by_arrival.len() + queue.by_start.len() > 0)
+            .filter(|(queue, _)| queue.len() > 0)
             .filter(|(_, (class, _))| takes_background || *class != Class::Background)
             .min_by_key(|(queue, _)| queue.pass)?;
-        let Waiting { virtual_start, actor, since, cost, .. } =
+        let Waiting { virtual_start, actor, since, cost, senders, .. } =
             if is_modest { queue.by_arrival.pop_front()? } else { queue.by_start.pop()?.0 };
         // The clock runs on by equal shares, or a stream of newcomers would hold it, and overtake for ever.
         let share =
@@ -123,7 +133,9 @@ impl LaneQueue {
         self.clock = virtual_start.max(self.clock + share);
         let stride = if class == Class::Background { BACKGROUND_STRIDE } else { 1 };
         self.pass = self.pass.max(queue.pass);
-        queue.pass = self.pass + (cost + COST_OF_A_TURN) * stride;
+        // Each of a hub's senders counts as much as an actor that waits.
+        let weight = if class == Class::Hub { (senders / waiting).max(1) } else { 1 };
+        queue.pass = self.pass + (cost / weight + COST_OF_A_TURN) * stride;
         Some(Next { actor, class, is_modest, since })
     }
 
@@ -170,8 +182,8 @@ mod tests {
 
     impl Lane {
         fn push(&mut self, actor: u128, class: Class) {
-            let usage = *self.1.entry(actor).or_default();
-            self.0.push((ActorId(actor), class), usage, Instant::default());
+            let (cost, virtual_end) = *self.1.entry(actor).or_default();
+            self.0.push((ActorId(actor), class), (cost, 1, virtual_end), Instant::default());
         }
 
         fn visit(&mut self, cost_of: impl Fn(u128) -> Duration) -> u128 {
@@ -222,6 +234,29 @@ mod tests {
             Vec::from_iter((0..900).map(|_| lane.wait_of_first((SLICE, CHEAP), Background)));
         assert!(waits.iter().all(|wait| *wait <= 2), "{waits:?}");
         assert!(waits.iter().sum::<usize>() >= 900);
+    }
+
+    #[test]
+    fn a_hub_waits_for_few_others_though_it_has_used_more_time_than_each() {
+        for cost in [CHEAP, SLICE] {
+            let mut lane = Lane::default();
+            for actor in 1..=100 {
+                lane.1.insert(actor, (cost, Duration::ZERO));
+                lane.push(actor, Client);
+            }
+            let waits = [(); 10].map(|()| {
+                lane.0.push((ActorId(0), Hub), (8 * SLICE, 1000, SAVINGS), Instant::default());
+                let next = || {
+                    let actor = lane.0.pop(1).expect("an actor is ready").actor.0;
+                    (actor != 0).then(|| lane.push(actor, Client))
+                };
+                std::iter::from_fn(next).take(1000).count()
+            });
+            assert!(
+                waits.iter().all(|it| *it <= 10) && waits.iter().sum::<usize>() >= 5,
+                "{waits:?}"
+            );
+        }
     }
 
     #[test]

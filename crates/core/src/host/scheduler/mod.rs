@@ -18,7 +18,7 @@ use super::shard::{Shard, Shards};
 use crate::actor::{Actor, Visit};
 use crate::api::tuning::log::UNCOMMITTED_BYTES;
 use crate::api::tuning::turns::{
-    FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN, START_WITHIN,
+    FEW_ENTRY_BYTES, HUB_SENDERS, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN, START_WITHIN,
 };
 use crate::api::work::{JobId, Lane};
 use crate::cache::prefetch;
@@ -61,16 +61,19 @@ impl Scheduler {
         let mut queue = |id, slot: &mut Slot| {
             slot.is_gathered = false;
             slot.actor.as_deref().into_iter().for_each(prefetch);
+            let senders = slot.usage.senders.max(slot.waiting_senders());
             let class = if is_arriving(id) {
                 Class::Move
+            } else if slot.is_urgent && senders >= HUB_SENDERS {
+                Class::Hub
             } else if slot.is_urgent || slot.remedy.is_some() {
                 Class::Client
             } else {
                 Class::Background
             };
             let lane = lane_for(slot) as usize;
-            let usage = (slot.usage.last_cpu_time, slot.usage.virtual_ends[lane]);
-            lanes[lane].push((id, class), usage, now);
+            let Usage { last_cpu_time, virtual_ends, .. } = slot.usage;
+            lanes[lane].push((id, class), (last_cpu_time, senders, virtual_ends[lane]), now);
         };
         actors.take_ready(|id, slot| {
             let may_wait = gathering.is_on(cx)
@@ -106,7 +109,7 @@ impl Scheduler {
             |it: &Next| actors.get(it.actor).is_some_and(|it| it.state() == State::Ready);
         let pop = || self.lanes[lane as usize].pop(cx.config.workers);
         let Next { actor, class, is_modest, since } = std::iter::from_fn(pop).find(is_ready)?;
-        if class == Class::Client {
+        if matches!(class, Class::Client | Class::Hub) {
             let now = cx.now.instant;
             cx.overload.note(now.since(since), is_modest && lane == Lane::Quick, now);
         }
