@@ -38,6 +38,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*
 - [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
+- [Cold visits](cold-visits.md): sweeps that skip idle actors, small visits that run together, and huge pages once more.
 - [Idle players and actors](idle-costs.md): ageing without a visit, digests in place of attaches, and checkpoints of only the new entries.
 - [Heartbeats](heartbeats.md): the door speaks first, in place of an idle client's pings.
 - [Doubt](doubt.md): why presence has a third state, and how every end of a channel reaches its actor.

@@ -51,7 +51,20 @@ Now an actor has one share for each sender that waits. If it is behind, it may r
 On a healthy node trips are short, so slices stay as they were.
 
 Cheaper joins alone had given 152 answers a second in the earlier trial. We didn't count slices in CPU time, since a handler that blocks would then keep its worker, and a fence, waiting for the
-whole 500 ms. We have not traced what keeps the hub below 900.
+whole 500 ms.
+
+**A trace of the hub's visits then showed waits of 6 to 7 s between two.** A turn that had been throttled counted as slow, so hundreds of small actors had come into the slow lane, which takes four visits in a pass.
+The hub waited a whole round of those. These runs had a quarter of the workload, on four cores of a busy machine, so the goal is 225.
+
+| | the hub's answers a second, of 875 |
+| --- | --- |
+| before | 104, 132 |
+| A node that lacks a core judges a turn by its CPU time, and the queue of dear actors pays less for a visit with many senders. | 316 |
+| The same, and answers don't count towards an actor's outflow. That was a wrong guess: the hub was never held up for a link. | 64 |
+| The first of those, and **an actor with 200 waiting senders has a queue of its own.** | 578, 526 |
+
+The share for each sender had not helped among the dear actors. They run in the order of the time that each has ever used in the lane, and the hub had been there longest.
+A hub that has just caught up has few senders, and can still wait for one round.
 
 ## A large broadcast
 
