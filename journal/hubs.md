@@ -66,6 +66,8 @@ The hub waited a whole round of those. These runs had a quarter of the workload,
 The share for each sender had not helped among the dear actors. They run in the order of the time that each has ever used in the lane, and the hub had been there longest.
 A hub that has just caught up has few senders, and can still wait for one round.
 
+On 32 quiet cores, in one pair of runs of the whole workload, the hub went from 365 answers a second to **2,172**, and its players' worst delay from 14.8 to 2.4 s. The small rooms' clients aren't timed, so we don't know what they paid for that.
+
 ## A large broadcast
 
 A pass over the sockets wrote to every listener before it read or answered anybody else, which took up to 37 ms. Now a push that many connections share waits in a queue of its own.

@@ -32,7 +32,17 @@ So we believe that the rounds were as slow as the room, and looked as if they co
 - Kept entries go out as many payloads.
 - Rounds are compared by what the actors *wrote* during each. A small summary, followed by entries, had looked like growth.
 
-The target also gives the large entries of a move 512 KB of a batch, and not 256. **These four changes have not been timed on real processes.** The simulator has a story for the first.
+The target also gives the large entries of a move 512 KB of a batch, and not 256. The simulator has a story for the first.
+
+With all four, two shortened runs of each workload on 32 quiet cores gave these figures.
+
+| workload | moves of the hot room, s | its fences, ms | main number, ms |
+| --- | --- | --- | --- |
+| `outrun-move` | 2.0 and 1.2; 1.1 and 0.9 | 127 to 142 | 183; 149 |
+| `busy-rooms` | | no fence of any shard over 18, and one wait of 24 for the target | 78; 95 |
+
+The 95 followed a commit of 63 ms on two nodes at once, after the drains. In the second runs, the loop left its dearer quick turns to the workers while any worker had a job, since we suspected that those turns kept
+a busy room waiting for the loop. The quiet p99 of `busy-rooms` fell from 33 to 24 ms, a message cost 2% more, and the worst delays stayed. One pair shows no gain, so that was not kept.
 
 ## Other decisions
 
