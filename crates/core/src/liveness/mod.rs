@@ -318,7 +318,9 @@ impl Liveness {
             let overdue = (TICK * watch.ticks_without_pong).saturating_sub(PING_INTERVAL);
             watch.round_trips.take().unwrap_or(overdue.max(watch.round_trip.usual()))
         };
-        let means = self.watches.iter_mut().map(|(node, watch)| (*node, mean(watch)));
+        // Pings take no detour, and a link that is cut says nothing of this node's speed.
+        let uncut = self.watches.iter_mut().filter(|(_, watch)| !watch.is_cut());
+        let means = uncut.map(|(node, watch)| (*node, mean(watch)));
         let network = self.distances.end_round(cx, means.chain(self.zone_mates.end_round()));
         let is_working = |node| cx.view.member(node).is_some_and(Member::is_working);
         let working = self.watches.iter().filter(|(node, _)| is_working(**node));
@@ -397,6 +399,11 @@ impl Liveness {
 impl Watch {
     fn is_answering(&self) -> bool {
         self.ticks_without_pong <= 2 * TICKS_BETWEEN_PINGS
+    }
+
+    /// Whether the link loses its packets, while the node answers through others.
+    fn is_cut(&self) -> bool {
+        self.unreachable_ticks > 0 && self.indirect_probe.ticks_since_answer.is_some()
     }
 
     fn silent_ticks(&self) -> u32 {

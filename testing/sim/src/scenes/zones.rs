@@ -200,6 +200,23 @@ fn so_they_do_if_the_cut_loses_packets_only_one_way() {
     });
 }
 
+/// Some nodes watch mostly nodes across the cut, whose pongs never come.
+#[test]
+fn no_node_stays_sick_because_two_zones_have_lost_each_other() {
+    tell_with(
+        |plan| (plan.nodes, plan.zones) = (9, 3),
+        |world| {
+            cut_two_zones(world);
+            world.run_for(20 * SECOND)?;
+            for host in world.running() {
+                let health = world.status(host)?.health;
+                ensure!(health.state == Health::Well, Undisturbed, "n{host} has {health:?}");
+            }
+            Ok(())
+        },
+    );
+}
+
 /// Neither a drained node nor a new one has a log that could commit.
 #[test]
 fn nor_do_they_give_up_a_node_that_drains_or_one_that_starts() {
