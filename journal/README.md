@@ -105,7 +105,8 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Large nodes and large rooms](big-nodes.md): placing threads in vain, leaving doors that overloaded one thread, and the price of a send.
 - [Fewer bytes between nodes](abbreviations.md): a dictionary of the game's names, which leaks nothing.
 - [Logins, and a player's memory](logins.md): what the first thread and the queues took.
-- [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core.
+- [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core. *Partly superseded.*
+- [A gateway for each partition](partitions-gateways.md): how news finds its partition, moving sockets between threads, and one line for a shared pool.
 - [A host for each partition](partitioned-hosts.md): the shared log and checkpoint, the boundary of a host, and what is left to build.
 - [Where a message's CPU time goes](message-costs.md): an account by thread and system call, four small gains, and why more threads don't lower the median.
 - [Fixed costs and a drain's worst waits](drain-waits.md): why pinning and a shorter commit interval gained nothing, and why data leaves as slowly as clients.

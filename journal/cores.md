@@ -1,5 +1,7 @@
 # A node on many cores
 
+*The gateway is no longer lent: [each partition has its own](partitions-gateways.md).*
+
 **The problem.** `one-node` had a p99 of 33 ms at 64,000 messages a second, with its event loop at 81% of a core. `big-nodes` saturated its loops and failed.
 The plan was a machine with a share-nothing loop for each core.
 

@@ -9,6 +9,8 @@
 //! 3. Every directory transaction gets exactly one outcome, within a second or so.
 //! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id. It inherits
 //!    a [lasting cordon](crate::Node::has_lasting_cordon).
+//! 5. Instructions and reports each arrive in the order that they were made, however late. A connection belongs to the
+//!    [`Partition`](crate::Partition) that its id names, and all connections of a subject to the same one.
 
 use std::time::Duration;
 
@@ -64,6 +66,8 @@ pub enum Event {
     Client(ConnectionId, client::ClientEvent),
     /// The control loop has these for the partition.
     Instructions(Instructions),
+    /// A partition has these for the control loop.
+    Reports(Reports),
     /// The node has read its credentials. Until this first comes it accepts every grant, and gives
     /// out no pass.
     Trust(trust::Trust),
@@ -78,6 +82,13 @@ pub enum Event {
     EffectDone { actor: ActorId, effect: EffectId, result: Message, trace: Option<Trace> },
     /// An operator asked for something. One [`Action::Reply`] will carry the same ticket.
     Command(operator::Ticket, operator::Command),
+}
+
+impl Event {
+    /// Whether it is for a [`Partition`](crate::Partition), and not for the [`Node`](crate::Node).
+    pub fn is_for_a_partition(&self) -> bool {
+        matches!(self, Self::Client(..) | Self::Instructions(_))
+    }
 }
 
 /// Something for the driver to do.
@@ -119,6 +130,8 @@ pub enum Action {
     Work(Job),
     /// Use a client connection.
     Client(ConnectionId, client::ClientAction),
+    /// Hand these to the partition with this number.
+    Instruct(usize, Instructions),
     /// Hand these to the control loop.
     Report(Reports),
     /// While this is on, leave players' connections unread at the start of a large message. Pausing

@@ -1,6 +1,6 @@
 //! Decant's protocol, as state machines with no IO, clock or randomness of their own.
 //!
-//! A driver owns a [`Node`] and talks to it as [`driver`] says. To read the rest, follow a message:
+//! A driver owns a [`Node`] and its [`Partition`]s, and talks to them as [`driver`] says. To read the rest, follow a message:
 //! `gateway` → `host` → `actor` → `log`. Then `handoff`, which moves a shard, `placement`, which
 //! decides to, and `recovery`, which does it for a dead node. `doors` moves the sockets, and
 //! `cluster` is the directory's side.
@@ -33,7 +33,6 @@ mod hold_points;
 mod host;
 mod hosts;
 mod jobs;
-mod lending;
 mod liveness;
 mod load;
 mod log;
@@ -55,7 +54,6 @@ mod requests;
 mod stop_record;
 
 pub use front::{Ending as ForwarderEnding, Forwarder};
-pub use lending::{Assistant, Shift};
 pub use node::Node;
 pub use old_log::OldLog;
 pub use partition::Partition;

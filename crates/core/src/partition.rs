@@ -3,7 +3,7 @@
 use decant_wire::Address;
 
 use crate::api::client::ClientEvent;
-use crate::api::tuning::mail::PREFETCHED_EVENTS;
+use crate::api::tuning::mail::{ITEMS_PER_CHUNK, PREFETCHED_EVENTS};
 use crate::context::partition::Context;
 use crate::driver::{Action, Event};
 use crate::gateway::{self, Gateway};
@@ -11,18 +11,18 @@ use crate::ids::ConnectionId;
 use crate::peer::partition::{
     Answer, Instruction, Instructions, Question, Report, Reports, Tally, Tick,
 };
-use crate::time::{Instant, Now};
+use crate::time::Now;
 
 /// Asks the game whether an actor is of a real-time kind.
-type IsRealTime = Box<dyn Fn(&Address) -> bool + Send>;
+pub(crate) type IsRealTime = Box<dyn Fn(&Address) -> bool + Send>;
 
 /// The gateway of some subjects' connections.
 ///
 /// It is driven like a [`Node`](crate::Node), and takes only the events of its clients and
 /// [`Event::Instructions`]. Its last action after each [`advance`](Self::advance) may be an [`Action::Report`].
 pub struct Partition {
-    pub(crate) cx: Context,
-    pub(crate) gateway: Gateway,
+    cx: Context,
+    gateway: Gateway,
     is_real_time: IsRealTime,
     /// The machine's clocks, as they were last handed in.
     read_at: Now,
@@ -51,12 +51,6 @@ impl Partition {
             may_report: false,
             had_real_time: false,
         }
-    }
-
-    #[cfg(test)]
-    pub(crate) fn for_test(node: &crate::context::Context) -> Self {
-        let cx = Context::new(node.config.clone(), node.me.clone(), 0, node.now);
-        Self::new(0, cx, Gateway::default(), Box::new(|_| false))
     }
 
     /// Makes it quicker to [`handle`](Self::handle) these events next, and changes nothing. They should
@@ -103,15 +97,17 @@ impl Partition {
         }
         let has_news = !self.outbox.mail.is_empty() || !self.cx.reports.is_empty();
         (std::mem::take(&mut self.may_report) && has_news).then(|| {
-            let (mail, reports) =
-                (std::mem::take(&mut self.outbox.mail), std::mem::take(&mut self.cx.reports));
+            // The next pass likely has as much, unless this is a burst.
+            let next = Vec::with_capacity(self.outbox.mail.len().min(ITEMS_PER_CHUNK));
+            let mail = std::mem::replace(&mut self.outbox.mail, next);
+            let reports = std::mem::take(&mut self.cx.reports);
             Action::Report(Reports { mail, reports, ..self.outbox })
         })
     }
 
-    /// When to call [`advance`](Self::advance) if nothing happens before.
-    pub fn deadline(&self) -> Instant {
-        self.cx.deadline()
+    /// Whether to call [`advance`](Self::advance) again though nothing happens. Its ticks come as instructions.
+    pub fn has_work(&self) -> bool {
+        self.cx.has_work
     }
 
     fn read_clocks(&mut self, now: Now) {
@@ -129,8 +125,8 @@ impl Partition {
         self.gateway.handle(&mut self.cx, id, event);
     }
 
-    fn obey_all(&mut self, Instructions(instructions): Instructions) {
-        let mut instructions = instructions.into_iter();
+    fn obey_all(&mut self, instructions: Instructions) {
+        let mut instructions = instructions.list.into_iter();
         while let Some(next) = instructions.as_slice().chunks(PREFETCHED_EVENTS).next() {
             if next.len() > 1 {
                 self.gateway.prefetch_dispatches(next.iter().filter_map(|it| match it {
@@ -164,12 +160,15 @@ impl Partition {
             }
             Instruction::Died(nodes) => cx.dead.extend(nodes),
             Instruction::Congested(owner) => gateway.note_congestion(cx, owner),
+            Instruction::HasRoom => gateway.serve_line(cx),
             Instruction::Digested(round, others) => gateway.spare_attaches(round, &others),
             Instruction::Question(number, question) => self.answer(number, *question),
             Instruction::Probed(session, spare, answer) => {
                 gateway.answer_spare(cx, (session, spare), *answer)
             }
             Instruction::Leave(step) => gateway.leave(cx, step),
+            Instruction::Passage(id, step) => gateway.pass(cx, id, step),
+            Instruction::MoveEnded(door, target) => gateway.end_move(cx, door, target),
         }
     }
 

@@ -3,27 +3,38 @@
 //! Each may hold as much of a pool as is still free. So a lone user gets much, many get a little
 //! each, and some is left for the next. That needs no list of who is busy.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 /// The bytes that all of a pool's users have drawn. Its size is a matter of tuning, and is passed in.
-#[derive(Debug, Default)]
-pub(crate) struct Pool(usize);
+///
+/// A clone is the same pool, for another partition. Partitions that draw at one moment may each take what was free.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Pool(Arc<AtomicUsize>);
 
 impl Pool {
-    /// Changes what one user has `drawn`.
-    pub(crate) fn draw(&mut self, drawn: &mut usize, bytes: usize) {
-        self.0 = self.0 + bytes - std::mem::replace(drawn, bytes);
+    /// Changes what one user has `drawn`. Mostly that stays nothing, and then no other core is disturbed.
+    pub(crate) fn draw(&self, drawn: &mut usize, bytes: usize) {
+        if *drawn != bytes {
+            self.0.fetch_add(bytes.wrapping_sub(std::mem::replace(drawn, bytes)), Relaxed);
+        }
+    }
+
+    fn drawn(&self) -> usize {
+        self.0.load(Relaxed)
     }
 
     pub(crate) fn is_drawn_on(&self) -> bool {
-        self.0 > 0
+        self.drawn() > 0
     }
 
     pub(crate) fn free(&self, size: usize) -> usize {
-        size.saturating_sub(self.0)
+        size.saturating_sub(self.drawn())
     }
 
     /// One message may be larger than what is free, and must not wait for ever. So a user that holds
     /// nothing may overdraw the pool, until it holds twice its size.
     pub(crate) fn may_be_overdrawn(&self, size: usize) -> bool {
-        self.0 / 2 < size
+        self.drawn() / 2 < size
     }
 }

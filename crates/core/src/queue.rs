@@ -45,10 +45,6 @@ impl<T> Queue<T> {
         Some(item)
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.first.is_empty()
-    }
-
     /// Some of the items that leave next, in order.
     pub(crate) fn head(&self) -> &VecDeque<T> {
         &self.first
@@ -72,7 +68,7 @@ mod tests {
                 assert_eq!(queue.head().front(), plain.front());
                 assert_eq!(queue.pop(), plain.pop_front());
             }
-            assert_eq!(queue.is_empty(), plain.is_empty());
+            assert_eq!(queue.head().is_empty(), plain.is_empty());
         }
     }
 

@@ -29,7 +29,7 @@ const LAYERS: &[&[&str]] = &[
     &["checkpoints"],
     &["host", "gateway"],
     &["partition"],
-    &["lending", "partitions"],
+    &["partitions"],
     &["handoff", "doors"],
     &["hosts"],
     &["placement", "front"],

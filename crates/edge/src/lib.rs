@@ -27,11 +27,11 @@ pub use config::{
     Announcing, DoorConfig, DoorsUnavailable, EdgeConfig, FrontConfig, Hook, Limits, StartError,
     TlsIdentity,
 };
-pub use connection::Passed;
+pub use connection::{Passed, Whereabouts};
 pub use edge::{Certificate, Edge, EdgeEvent};
 pub use front::Front;
 pub use origin::{Forwarding, Proxies};
-pub use partitions::{Partitions, partition_of};
+pub use partitions::Partitions;
 pub use websocket::{Kind, call};
 
 /// Whether the machine at the other end of a TCP socket acknowledges what it is sent, as it does even

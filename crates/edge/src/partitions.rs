@@ -3,22 +3,12 @@
 //! Each partition is an [`Edge`]. The first has the listeners, the doors and all strangers. A connection that has logged
 //! in goes on to the partition that its tag selects. The doors reach into the other partitions only to move a connection.
 
-use decant_core::ids::ConnectionId;
-
 use crate::Edge;
-
-/// The low half of a connection's id has its place in a partition's table in these bits, and above them the partition.
-pub(crate) const PLACE_BITS: u32 = 24;
-
-/// The number of the partition that has this connection. The first is 0.
-pub fn partition_of(connection: ConnectionId) -> usize {
-    (connection.0 as u32 >> PLACE_BITS) as usize
-}
 
 /// Lends the first partition the others.
 pub trait Partitions {
     /// The partition with this number. Its owner must have done all that was asked of it before the door's action, and
-    /// must report what it has read before anything that the door reports from now on.
+    /// must handle its events before anything that the door reports from now on.
     fn lend(&mut self, number: usize) -> &mut Edge;
 }
 

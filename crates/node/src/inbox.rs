@@ -12,7 +12,6 @@ use std::{
 use decant_core::{
     api::operator::{Command, NodeStatus, Refusal, Reply},
     driver::Event,
-    ids::ConnectionId,
 };
 use mio::{Registry, Token, Waker};
 use tokio::sync::oneshot;
@@ -26,7 +25,7 @@ pub(crate) enum Input {
     Event(Event),
     Command(Command, Replier),
     Clients(Gathered),
-    /// Workers have finished jobs, or the gateway's assistant a shift.
+    /// Workers have finished jobs.
     Results,
     /// The certificates for peers were replaced.
     PeerTls(PeerTls),
@@ -36,11 +35,9 @@ pub(crate) enum Input {
     Failed(io::Error),
 }
 
-/// What clients did in one pass.
+/// What the partitions of one thread have for the loop after a pass.
 pub(crate) struct Gathered {
     pub(crate) events: Vec<Event>,
-    /// The connections that aren't read again until the loop has handled these events.
-    pub(crate) held_back: Vec<ConnectionId>,
     bytes: usize,
     untaken: Arc<AtomicUsize>,
 }
@@ -50,7 +47,7 @@ impl Gathered {
     pub(crate) fn new(events: Vec<Event>, message_bytes: usize, untaken: Arc<AtomicUsize>) -> Self {
         let bytes = message_bytes + events.capacity() * size_of::<Event>();
         untaken.fetch_add(bytes, Relaxed);
-        Self { events, held_back: Vec::new(), bytes, untaken }
+        Self { events, bytes, untaken }
     }
 }
 

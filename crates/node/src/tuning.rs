@@ -160,22 +160,22 @@ pub(crate) mod clients {
     /// A pass reads no further socket once it has gathered this much. Small frames take many times their
     /// size as events, so its time alone would let it go far beyond that limit.
     pub(crate) const BATCH_BYTES: usize = UNTAKEN_BYTES / 4;
-    /// The event loop's commands for the clients' thread travel in lists of at most this many.
-    pub(crate) const COMMANDS_PER_BUNDLE: usize = 256;
+    /// The event loop waits for a partition that has yet to begin with deliveries of so much memory.
+    pub(crate) const UNDELIVERED_BYTES: usize = 2 << 20;
+    /// It waits no longer than this each time, so that it still commits and answers its peers.
+    pub(crate) const UNDELIVERED_WAIT: Duration = ms(100);
     /// A node has a partition for each core beside its event loop's, but no more than that one loop can keep busy.
     pub(crate) const MOST_PARTITIONS: usize = 8;
     /// The partitions get more threads once those that they have work for this part of their time.
     pub(crate) const BUSY_THREAD: f64 = 0.5;
     /// This much of each pass doesn't count. Short passes hold nobody up, and more threads would only make more.
     pub(crate) const SHORT_PASS: Duration = us(100);
-    /// So many commands for one partition at once, as from a broadcast, go to its own thread in any case.
-    pub(crate) const COMMANDS_WORTH_A_THREAD: usize = 24;
+    /// So many deliveries for one partition at once, as from a broadcast, go to its own thread in any case.
+    pub(crate) const DELIVERIES_WORTH_A_THREAD: usize = 24;
     /// That thread writes such a broadcast for at least so long between two of its passes.
     pub(crate) const BROADCAST_TIME: Duration = us(500);
-    /// Once the sockets keep this many threads busy, the gateway's routine work gets a thread too.
-    pub(crate) const THREADS_WORTH_AN_ASSISTANT: usize = 4;
-    /// How long that thread takes input in, and then delivers, before it passes the results on.
-    pub(crate) const SHIFT_TIME: Duration = us(300);
+    /// Once the partitions keep this many threads busy, the event loop runs no turns itself.
+    pub(crate) const THREADS_OF_A_BUSY_NODE: usize = 4;
     /// A thread that attends no partition wakes this often.
     pub(crate) const LONGEST_SLEEP: Duration = secs(60);
     /// How often a node whose entrance is closing looks whether its last connection has ended.

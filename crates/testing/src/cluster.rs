@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{panic, sync::Arc, thread};
 
 use decant::Address;
-use decant_core::Node;
 use decant_core::api::config::{Config, Identity};
 use decant_core::api::directory::{DirectoryEvent, LIVE, Outcome, Txn};
 use decant_core::api::game::Game;
@@ -12,6 +11,7 @@ use decant_core::api::work::Worker;
 use decant_core::driver::{Action, Event};
 use decant_core::ids::NodeId;
 use decant_core::time::{Instant, Now, WallTime};
+use decant_core::{Node, Partition};
 
 use crate::storage::{Directory, Disk, Objects};
 
@@ -27,6 +27,7 @@ pub(crate) struct Cluster {
 
 struct Machine {
     node: Node,
+    partition: Partition,
     inbox: VecDeque<Event>,
     disk: Disk,
 }
@@ -46,10 +47,10 @@ impl Cluster {
         disk: Disk,
     ) {
         let id = identity.id;
-        let node = Node::new(config, identity, game, disk.inventory(), seed, self.clocks());
+        let mut node = Node::new(config, identity, game, disk.inventory(), seed, self.clocks());
         let first = [self.directory.snapshot(), DirectoryEvent::Reachable(true)];
         let inbox = first.map(Event::Directory).into();
-        self.machines.insert(id, Machine { node, inbox, disk });
+        self.machines.insert(id, Machine { partition: node.add_partition(), node, inbox, disk });
     }
 
     /// Switches a node off, and declares it dead at once, as its peers would after a while.
@@ -79,12 +80,19 @@ impl Cluster {
     /// actions that concern clients, effects or an operator.
     pub(crate) fn step(&mut self) -> Option<Vec<Action>> {
         let now = self.clocks();
-        let is_due = |it: &Machine| !it.inbox.is_empty() || it.node.deadline() <= now.instant;
-        let (&id, Machine { node, inbox, .. }) =
+        let is_due = |it: &Machine| {
+            !it.inbox.is_empty() || it.partition.has_work() || it.node.deadline() <= now.instant
+        };
+        let (&id, Machine { node, partition, inbox, .. }) =
             self.machines.iter_mut().find(|(_, it)| is_due(it))?;
-        inbox.drain(..).for_each(|event| node.handle(now, event));
+        inbox.drain(..).for_each(|event| match event.is_for_a_partition() {
+            true => partition.handle(now, event),
+            false => node.handle(now, event),
+        });
+        partition.advance(now);
         node.advance(now, &mut || true);
-        let actions = Vec::from_iter(std::iter::from_fn(|| node.poll_action()));
+        let next = || partition.poll_action().or_else(|| node.poll_action());
+        let actions = Vec::from_iter(std::iter::from_fn(next));
         Some(actions.into_iter().filter_map(|action| self.act(id, action)).collect())
     }
 
@@ -119,6 +127,8 @@ impl Cluster {
                 let mut worker = StoppedClock(self.now);
                 Event::Done(outside_tokio(move || job.run(&mut worker)))
             }
+            Action::Instruct(_, instructions) => Event::Instructions(instructions),
+            Action::Report(reports) => Event::Reports(reports),
             Action::CloseEntrance(_) => Event::EntranceClosed,
             other => return Some(other),
         };

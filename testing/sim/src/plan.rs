@@ -35,8 +35,10 @@ pub struct Plan {
     pub real_time: RealTime,
     /// Whether players watch the views of most actors that they join.
     pub watches: bool,
-    /// Whether nodes lend their gateways to assistants, as busy ones do.
-    pub lends_gateways: bool,
+    /// Each process draws how many partitions it has, up to this.
+    pub partitions: usize,
+    /// How late a partition, or the thread of the doors, is at times.
+    pub thread_lag: Micros,
     /// Whether the nodes hear that their memory is all but used up, for as long as the storm lasts.
     pub is_short_of_memory: bool,
     /// The pool from which each node grants its links credit. Without one, mail needs none.
@@ -148,7 +150,9 @@ impl Plan {
         plan.old_builds_percent = (rng.u8(..3) == 0).then(|| pick(rng, &[0, 0, 30]));
         plan.encode |= plan.old_builds_percent.is_some();
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
-        plan.lends_gateways = Rng::with_seed(seed ^ 0x6c65_6e64).u8(..3) == 0;
+        let lags = [0, MILLISECOND, 5 * MILLISECOND, 30 * MILLISECOND];
+        let lags = if plan.is_prompt(true) { &lags[..2] } else { &lags };
+        plan.thread_lag = pick(&mut Rng::with_seed(seed ^ 0x6c65_6e64), lags);
         let is_plain = plan.faults.contains(&Fault::Blackout) && plan.lasting().is_empty();
         if is_plain && Rng::with_seed(seed ^ 0x7374_6f70).bool() {
             plan.faults.push(Fault::StopAll);
@@ -193,7 +197,8 @@ impl Plan {
             actors: rng.u32(2..=12),
             real_time: RealTime::default(),
             watches: false,
-            lends_gateways: false,
+            partitions: 4,
+            thread_lag: 0,
             is_short_of_memory: false,
             link_pool_bytes: None,
             think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,

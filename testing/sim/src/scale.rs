@@ -58,7 +58,8 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         long_timers: false,
         real_time: Default::default(),
         watches: false,
-        lends_gateways: false,
+        partitions: 1,
+        thread_lag: 0,
         link_pool_bytes: None,
         turn_time: None,
     };

@@ -1,8 +1,11 @@
 //! Doors, as the protocol sees them: an address, and sockets that can be packed up.
 //!
-//! The driver carries out actions in order, mixed in with those for the connections that they move, and
-//! reports events in order with theirs. So every frame of a connection comes before it is `Picked`, and
-//! every frame that was sent to it before `Freeze` is in its image.
+//! The driver carries out the doors' actions in order. A door's connections may be in any partition, so it also owes this:
+//!
+//! 1. An action touches a connection only once its partition has had the instructions from before that action, and
+//!    its answers are carried out. So every frame that was sent before `Freeze` is in the image, and a partition has
+//!    imported a connection before it is [woken](super::client::ClientEvent::Woken).
+//! 2. `Picked` and `Frozen` reach the control loop behind all that those partitions have reported by then.
 //!
 //! ```text
 //! source: Divert ─▶ Pick ─▶ Freeze ─┬─▶ Release ─▶ (Pick ...) ─▶ Yield ─▶ Probe ─▶ Close

@@ -2,6 +2,7 @@
 //! the control loop has told it, and reaches peers only through that loop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +13,12 @@ use crate::api::backup::CutNumber;
 use crate::api::config::{Config, Identity};
 use crate::api::observed::Times;
 use crate::api::operator::Notice;
+use crate::api::tuning::gateway::TICKS_TO_REVIEW_SESSIONS;
 use crate::cluster::clock::Clock;
 use crate::cluster::paths::Way;
 use crate::cluster::routes::{Route, Routes};
 use crate::driver::Action;
-use crate::ids::{ActorId, NodeId};
+use crate::ids::{ActorId, NodeId, SessionId};
 use crate::mail::resend::{ResendLimiter, Silence};
 use crate::mail::{Envelope, Mail};
 use crate::peer::partition::{Alternatives, Outlook, Report, Tick};
@@ -42,9 +44,13 @@ pub(crate) struct Context {
     resend_limiter: ResendLimiter,
     /// What this tick has found, by the first id of each shard.
     silences: BTreeMap<ActorId, (ActorId, Silence)>,
+    /// The sessions whose news the control loop sends here, and the last that was reviewed.
+    sessions: BTreeSet<SessionId>,
+    reviewed: SessionId,
     actions: Queue<Action>,
     pub(crate) reports: Vec<Report>,
-    wake: Instant,
+    /// Whether another pass must follow at once.
+    pub(crate) has_work: bool,
 }
 
 impl Context {
@@ -64,27 +70,21 @@ impl Context {
             tick: Tick::default(),
             resend_limiter: ResendLimiter::default(),
             silences: BTreeMap::new(),
+            sessions: BTreeSet::new(),
+            reviewed: SessionId::default(),
             actions: Queue::default(),
             reports: Vec::new(),
-            wake: Instant::NEVER,
+            has_work: false,
         }
     }
 
-    /// Starts a pass. Each part must say again when it wants to be woken.
+    /// Starts a pass. Each part must say again if it needs another.
     pub(crate) fn begin_pass(&mut self, now: Now) {
-        (self.now, self.wake) = (now, Instant::NEVER);
-    }
-
-    pub(crate) fn deadline(&self) -> Instant {
-        self.wake
-    }
-
-    pub(crate) fn wake_at(&mut self, when: Instant) {
-        self.wake = self.wake.min(when);
+        (self.now, self.has_work) = (now, false);
     }
 
     pub(crate) fn wake_now(&mut self) {
-        self.wake_at(self.now.instant);
+        self.has_work = true;
     }
 
     /// The moment `span` from now.
@@ -117,6 +117,26 @@ impl Context {
         self.reports.push(report);
     }
 
+    /// Has the news for this session come here. It is named by its channel 0.
+    pub(crate) fn claim_session(&mut self, session: SessionId) {
+        if self.sessions.insert(session) {
+            self.report(Report::Claimed(session));
+        }
+    }
+
+    /// Looks at this tick's part of the claimed sessions, and gives up those that aren't needed.
+    pub(crate) fn review_sessions(&mut self, is_needed: impl Fn(SessionId) -> bool) {
+        let later = self.sessions.range((Excluded(self.reviewed), Unbounded));
+        let count = self.sessions.len().div_ceil(TICKS_TO_REVIEW_SESSIONS);
+        for session in Vec::from_iter(later.chain(&self.sessions).take(count).copied()) {
+            self.reviewed = session;
+            if !is_needed(session) {
+                self.sessions.remove(&session);
+                self.report(Report::Unclaimed(session));
+            }
+        }
+    }
+
     /// The control loop sends it on, since only that knows the way, and the node's last cut.
     pub(crate) fn send(&mut self, to: NodeId, traffic: Traffic) {
         self.act(Action::Send {
@@ -143,6 +163,7 @@ impl Context {
 
     pub(crate) fn begin_tick(&mut self, tick: Tick) {
         self.resend_limiter.tick(tick.stretch);
+        self.resend_limiter.other_partitions = tick.other_partitions;
         self.tick = tick;
     }
 

@@ -11,7 +11,7 @@ use crate::api::tuning::liveness::TICK;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::{ConnectionId, NodeId};
-use crate::lending::Gateway;
+use crate::partitions::Partitions;
 use crate::peer::Traffic;
 use crate::peer::door::{Answer, BatchNumber, DoorMessage, Request};
 use crate::time::Instant;
@@ -74,7 +74,7 @@ impl Arrival {
     pub(super) fn hear(
         &mut self,
         cx: &mut Context,
-        gateway: &mut Gateway,
+        partitions: &mut Partitions,
         address: &mut DoorAddress,
         released: BatchNumber,
         request: Request,
@@ -83,7 +83,7 @@ impl Arrival {
             return;
         }
         if let Some(batch) = self.batch.take_if(|batch| batch.number == released) {
-            self.wake(cx, gateway, batch);
+            self.wake(cx, partitions, batch);
         }
         match request {
             Request::Ping => self.report_ready(cx, address),
@@ -117,15 +117,14 @@ impl Arrival {
         }
     }
 
-    fn wake(&mut self, cx: &mut Context, gateway: &mut Gateway, batch: SilentBatch) {
+    fn wake(&mut self, cx: &mut Context, partitions: &mut Partitions, batch: SilentBatch) {
         let connections = batch.connections.expect("a batch is released only once it is restored");
         if self.trace_at.is_none() {
             self.report_lag(cx, Some(Duration::ZERO));
         }
+        let sessions = connections.into_iter().zip(batch.sessions);
+        partitions.import(cx, sessions.filter_map(|(id, session)| Some((id, session?))));
         cx.act(Action::Door(self.ownership, DoorAction::Wake));
-        for (id, session) in connections.into_iter().zip(batch.sessions) {
-            session.into_iter().for_each(|session| gateway.import(cx, id, &session));
-        }
     }
 
     pub(super) fn is_restoring(&self) -> bool {

@@ -21,11 +21,10 @@ use crate::api::tuning::liveness::TICK;
 use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::gateway::DisconnectNotices;
 use crate::hold_points::HoldPoints;
 use crate::ids::{ConnectionId, NodeId};
-use crate::lending::Gateway;
 use crate::load::{Urgency, Work};
+use crate::partitions::Partitions;
 use crate::peer::Traffic;
 use crate::peer::door::{Answer, BatchNumber, DoorMessage, FrozenConnection, Request};
 use crate::time::Instant;
@@ -71,14 +70,12 @@ pub(super) struct Departure {
     /// on a starved node it is old by the end of the very pass that has read it.
     unanswered: u32,
     diverted: bool,
-    /// The batch that is on its way, with what the gateway knew of each.
-    batch: Vec<(ConnectionId, Option<Bytes>)>,
+    /// The batch that is on its way.
+    batch: Vec<ConnectionId>,
     /// The size of its message.
     batch_bytes: usize,
     number: BatchNumber,
     released: BatchNumber,
-    /// For the released connections. Their actors take this node for their holder until the target attaches.
-    disconnect_notices: DisconnectNotices,
     /// How many batches were taken back since the last release.
     retries: u32,
     /// How many of those the target has refused, as it does once it is full.
@@ -111,7 +108,6 @@ impl Departure {
             batch_bytes: 0,
             number: BatchNumber(0),
             released: BatchNumber(0),
-            disconnect_notices: DisconnectNotices::default(),
             retries: 0,
             refusals: 0,
             idle: false,
@@ -232,33 +228,40 @@ impl Departure {
     }
 
     /// `may_start` is false while other doors of this node keep the pace.
-    pub(super) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        partitions: &mut Partitions,
+        may_start: bool,
+    ) {
         if cx.is_past(self.remind_at) && self.ending().is_none() {
             (self.remind_at, self.unanswered) = (cx.after(TICK), self.unanswered + 1);
             let has_yielded = matches!(self.stage, Stage::Announcing | Stage::Confirming(_));
             self.send(cx, if has_yielded { self.take_address() } else { Request::Ping });
         }
         match self.stage {
-            Stage::Waiting => self.wait(cx, gateway, may_start),
+            Stage::Waiting => self.wait(cx, partitions, may_start),
             Stage::Diverting if cx.is_past(self.since + DIVERT_TIMEOUT) => {
-                self.fail(cx, gateway, "its packets could not be diverted in time");
+                self.fail(cx, partitions, "its packets could not be diverted in time");
             }
             Stage::Resting(until) if !cx.is_past(until) => cx.wake_at(until),
             Stage::Resting(_) if cx.may_do(Work::Clients, Urgency::Awaited) => {
                 self.enter(cx, Stage::Picking);
                 self.act(cx, DoorAction::Pick(self.batches.next_size(cx)));
             }
-            Stage::Sent { restored } if !self.is_parked => self.watch_batch(cx, gateway, restored),
+            Stage::Sent { restored } if !self.is_parked => {
+                self.watch_batch(cx, partitions, restored)
+            }
             // No node speaks for frozen connections, so they thaw before their actors miss them.
             Stage::Sent { .. } if cx.is_past(self.since + cx.config.session_timeout / 8) => {
-                self.start_over(cx, gateway);
+                self.start_over(cx);
             }
-            Stage::Confirming(_) => self.confirm(cx, gateway),
+            Stage::Confirming(_) => self.confirm(cx, partitions),
             _ => {}
         }
     }
 
-    fn confirm(&mut self, cx: &mut Context, gateway: &mut Gateway) {
+    fn confirm(&mut self, cx: &mut Context, partitions: &mut Partitions) {
         let Stage::Confirming(confirmation) = &mut self.stage else { return };
         if confirmation.start_probe(cx.now.instant) {
             if cx.config.front.is_none() {
@@ -267,14 +270,13 @@ impl Departure {
         } else if confirmation.is_complete() {
             let door = self.ownership.door;
             cx.notice(Notice::Info(format!("door {door} has left, with {}", self.batches)));
-            let kept = mem::take(&mut self.disconnect_notices);
-            gateway.with(cx, |gateway, cx| gateway.note_move(cx, self.target, kept));
+            partitions.end_move(door, Some(self.target));
             self.enter(cx, Stage::Finished);
             self.act(cx, DoorAction::Close);
         }
     }
 
-    fn wait(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
+    fn wait(&mut self, cx: &mut Context, partitions: &mut Partitions, may_start: bool) {
         let heard = self.ready.map(|(at, _)| at);
         let silence = cx.pressure.stretch(SILENCE_TIMEOUT, Duration::ZERO);
         let is_fresh = heard.is_some() && self.unanswered <= PINGS_WHILE_READY;
@@ -284,7 +286,7 @@ impl Departure {
             self.enter(cx, Stage::Diverting);
             self.act(cx, DoorAction::Divert);
         } else if !self.has_released() && cx.is_past(heard.unwrap_or(self.since) + silence) {
-            self.fail(cx, gateway, "the target doesn't answer");
+            self.fail(cx, partitions, "the target doesn't answer");
         }
     }
 
@@ -293,20 +295,19 @@ impl Departure {
         cx.wake_at(cx.after(span));
     }
 
-    fn watch_batch(&mut self, cx: &mut Context, gateway: &mut Gateway, restored: bool) {
+    fn watch_batch(&mut self, cx: &mut Context, partitions: &mut Partitions, restored: bool) {
         let deadline = self.since + self.batches.timeout(cx, self.batch_bytes, self.retries);
         if cx.is_past(deadline) {
-            self.retry(cx, gateway, "the target didn't restore them in time");
+            self.retry(cx, partitions, "the target didn't restore them in time");
         } else if restored {
-            self.release(cx, gateway);
+            self.release(cx, partitions);
         } else {
             cx.wake_at(deadline);
         }
     }
 
-    fn release(&mut self, cx: &mut Context, gateway: &mut Gateway) {
-        let sessions = self.batch.iter().filter_map(|(_, session)| session.as_ref());
-        gateway.with(cx, |_, cx| sessions.for_each(|it| self.disconnect_notices.keep_for(cx, it)));
+    fn release(&mut self, cx: &mut Context, partitions: &mut Partitions) {
+        self.batch.iter().for_each(|id| partitions.release(*id, self.ownership.door));
         let sockets = mem::take(&mut self.batch).len();
         cx.counters.sockets_moved += sockets as u64;
         self.batches.add(sockets, self.picked_at, cx.now.instant);
@@ -316,46 +317,44 @@ impl Departure {
         self.rest(cx, cx.config.tuning.doors.least_rest);
     }
 
-    fn retry(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
+    fn retry(&mut self, cx: &mut Context, partitions: &mut Partitions, reason: &str) {
         self.retries += 1;
         if !self.has_released() && self.retries >= MAX_RETRIES {
-            return self.fail(cx, gateway, reason);
+            return self.fail(cx, partitions, reason);
         }
         cx.notice(Notice::Info(format!(
             "took back sockets of door {}: {reason}",
             self.ownership.door
         )));
-        self.start_over(cx, gateway);
+        self.start_over(cx);
     }
 
     /// Gives the batch back, and freezes no other until the target has been heard again.
-    fn start_over(&mut self, cx: &mut Context, gateway: &mut Gateway) {
-        self.give_back(cx, gateway);
+    fn start_over(&mut self, cx: &mut Context) {
+        self.give_back(cx);
         self.ready = None;
         self.enter(cx, Stage::Waiting);
     }
 
-    pub(super) fn give_back(&mut self, cx: &mut Context, gateway: &mut Gateway) {
+    pub(super) fn give_back(&mut self, cx: &mut Context) {
         if matches!(self.stage, Stage::Picking | Stage::Freezing | Stage::Sent { .. }) {
             self.act(cx, DoorAction::Thaw);
         }
-        for (id, session) in mem::take(&mut self.batch) {
-            session.into_iter().for_each(|session| gateway.take_back(cx, id, &session));
-        }
+        self.batch.clear();
     }
 
     /// The caller knows that nothing was released, or that the target is dead.
-    pub(super) fn fail(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
+    pub(super) fn fail(&mut self, cx: &mut Context, partitions: &mut Partitions, reason: &str) {
         let (door, target) = (self.ownership.door, cx.view.name(self.target));
         cx.warn(Warning::DoorMoveUndone { door, target, why: reason.into() });
-        self.give_back(cx, gateway);
-        gateway.with(cx, |gateway, cx| gateway.mourn(cx, mem::take(&mut self.disconnect_notices)));
+        self.give_back(cx);
+        partitions.end_move(self.ownership.door, None);
         self.enter(cx, Stage::Failed);
         // The sockets go back at once, so that players don't wait for the directory.
         self.act(cx, DoorAction::Open);
     }
 
-    pub(super) fn hear(&mut self, cx: &mut Context, gateway: &mut Gateway, answer: Answer) {
+    pub(super) fn hear(&mut self, cx: &mut Context, partitions: &mut Partitions, answer: Answer) {
         match (answer, &self.stage) {
             (Answer::Ready { room }, Stage::Waiting) => {
                 (self.ready, self.unanswered) = (Some((cx.now.instant, room)), 0);
@@ -365,12 +364,12 @@ impl Departure {
                 // However late this answer is, releasing the batch now ends the players' wait
                 // soonest.
                 if !self.is_parked {
-                    self.release(cx, gateway);
+                    self.release(cx, partitions);
                 }
             }
             (Answer::NotRestored(number, reason), Stage::Sent { .. }) if number == self.number => {
                 self.refusals += 1;
-                self.retry(cx, gateway, &reason);
+                self.retry(cx, partitions, &reason);
             }
             (Answer::Trace(_), Stage::Finished) => self.send(cx, Request::Traced(None)),
             (Answer::Trace(tracer), _) => self.act(cx, DoorAction::Trace(tracer)),
@@ -384,7 +383,7 @@ impl Departure {
     pub(super) fn handle(
         &mut self,
         cx: &mut Context,
-        gateway: &mut Gateway,
+        partitions: &mut Partitions,
         address: &mut DoorAddress,
         event: DoorEvent,
     ) {
@@ -393,16 +392,16 @@ impl Departure {
                 // Connections that have not logged in don't count, or they could make a door too
                 // large for every node.
                 if self.ready.is_some_and(|(_, room)| room < players) {
-                    return self.fail(cx, gateway, "the target has no room for its connections");
+                    return self.fail(cx, partitions, "the target has no room for its connections");
                 }
                 (self.diverted, self.batches.door_size) = (true, Some(players));
                 self.rest(cx, Duration::ZERO);
             }
-            (DoorEvent::Failed(reason), Stage::Diverting) => self.fail(cx, gateway, &reason),
+            (DoorEvent::Failed(reason), Stage::Diverting) => self.fail(cx, partitions, &reason),
             (DoorEvent::Picked { connections, left }, Stage::Picking) => {
-                self.picked(cx, gateway, address, connections, left);
+                self.picked(cx, partitions, address, connections, left);
             }
-            (DoorEvent::Frozen(images), Stage::Freezing) => self.frozen(cx, gateway, images),
+            (DoorEvent::Frozen(images), Stage::Freezing) => self.frozen(cx, partitions, images),
             (DoorEvent::Probed(result), Stage::Confirming(confirmation)) => {
                 // No connection reaches a target that this node is cut from. That the probe didn't
                 // come back here is then all that can be known.
@@ -424,7 +423,7 @@ impl Departure {
     fn picked(
         &mut self,
         cx: &mut Context,
-        gateway: &mut Gateway,
+        partitions: &mut Partitions,
         address: &mut DoorAddress,
         connections: Vec<ConnectionId>,
         left: usize,
@@ -432,7 +431,7 @@ impl Departure {
         (self.idle, self.picked_at) = (connections.is_empty(), cx.now.instant);
         // Even an empty batch goes if it is the first: its release sends new connections on.
         if !self.is_idle() {
-            self.export(cx, gateway, connections);
+            self.export(cx, partitions, connections);
             cx.pace.spend(Work::Clients, self.batch.len() as f64);
             self.enter(cx, Stage::Freezing);
             self.act(cx, DoorAction::Freeze(self.batch.len()));
@@ -447,27 +446,26 @@ impl Departure {
     }
 
     /// Makes the batch of as many of these as fit, and of one at least.
-    fn export(&mut self, cx: &mut Context, gateway: &mut Gateway, picked: Vec<ConnectionId>) {
-        let mut bytes = 0;
+    fn export(&mut self, cx: &mut Context, partitions: &mut Partitions, picked: Vec<ConnectionId>) {
+        let (mut bytes, most) = (0, BATCH_BYTES.unbounded_shr(self.retries));
         for id in picked {
-            let session = gateway.export(cx, id);
-            bytes += session.as_ref().map_or(0, Bytes::len);
-            self.batch.push((id, session));
-            if bytes > BATCH_BYTES.unbounded_shr(self.retries) {
-                break;
-            }
+            self.batch.extend((bytes <= most).then_some(id));
+            bytes += partitions.take_weight(id);
         }
+        partitions.export(cx, self.batch.iter().copied());
     }
 
-    fn frozen(&mut self, cx: &mut Context, gateway: &mut Gateway, images: Vec<Option<Bytes>>) {
+    fn frozen(
+        &mut self,
+        cx: &mut Context,
+        partitions: &mut Partitions,
+        images: Vec<Option<Bytes>>,
+    ) {
         let mut frozen = Vec::new();
-        for ((id, session), image) in mem::take(&mut self.batch).into_iter().zip(images) {
-            match image {
-                Some(socket) => {
-                    frozen.push(FrozenConnection { socket, session: session.clone() });
-                    self.batch.push((id, session));
-                }
-                None => session.into_iter().for_each(|session| gateway.discard(cx, &session)),
+        for (id, image) in mem::take(&mut self.batch).into_iter().zip(images) {
+            if let Some(socket) = image {
+                frozen.push(FrozenConnection { socket, session: partitions.take_exported(id) });
+                self.batch.push(id);
             }
         }
         let parts = frozen.iter().flat_map(|it| it.session.iter().chain([&it.socket]));

@@ -36,8 +36,8 @@ use crate::context::Context;
 use crate::driver::Action;
 use crate::hold_points::HoldPoints;
 use crate::ids::{MoveId, NodeId};
-use crate::lending::Gateway;
 use crate::load::Cargo;
+use crate::partitions::Partitions;
 use crate::peer::door::{DoorMessage, Request};
 use crate::placer;
 use crate::time::Instant;
@@ -164,9 +164,14 @@ impl Doors {
     }
 
     /// Follows changes in the directory: of its members, or of these doors' records.
-    pub(crate) fn learn(&mut self, cx: &mut Context, gateway: &mut Gateway, doors: &[DoorId]) {
+    pub(crate) fn learn(
+        &mut self,
+        cx: &mut Context,
+        partitions: &mut Partitions,
+        doors: &[DoorId],
+    ) {
         self.planner.learn(cx, doors);
-        doors.iter().for_each(|&door| self.follow_record(cx, gateway, door));
+        doors.iter().for_each(|&door| self.follow_record(cx, partitions, door));
     }
 
     fn record(&self, cx: &Context, door: DoorId) -> Option<DoorRecord> {
@@ -175,7 +180,7 @@ impl Doors {
     }
 
     /// Takes the role that the door's newest record gives this node.
-    fn follow_record(&mut self, cx: &mut Context, gateway: &mut Gateway, id: DoorId) {
+    fn follow_record(&mut self, cx: &mut Context, partitions: &mut Partitions, id: DoorId) {
         let Some(record) = self.record(cx, id) else { return };
         if self.here.get(&id).is_some_and(|door| door.record.generation >= record.generation) {
             return;
@@ -186,7 +191,7 @@ impl Doors {
             self.holds.forget(move_id(old.record.ownership()));
         }
         if !record.names(cx.me.id) {
-            return old.into_iter().for_each(|old| old.close(cx, gateway));
+            return old.into_iter().for_each(|old| old.close(cx, partitions));
         }
         let last = old.as_ref().map(|old| old.record);
         let mut address = old.map_or_else(DoorAddress::new, |old| old.address);
@@ -227,7 +232,7 @@ impl Doors {
     pub(crate) fn handle(
         &mut self,
         cx: &mut Context,
-        gateway: &mut Gateway,
+        partitions: &mut Partitions,
         ownership: Ownership,
         event: DoorEvent,
     ) {
@@ -259,7 +264,7 @@ impl Doors {
         }
         match role {
             Role::Serving => {}
-            Role::Leaving(departure) => departure.handle(cx, gateway, address, event),
+            Role::Leaving(departure) => departure.handle(cx, partitions, address, event),
             Role::Arriving(_) if self.awaits_front && matches!(event, DoorEvent::Opened { .. }) => {
             }
             Role::Arriving(arrival) => arrival.handle(cx, address, event),
@@ -269,7 +274,7 @@ impl Doors {
     pub(crate) fn hear(
         &mut self,
         cx: &mut Context,
-        gateway: &mut Gateway,
+        partitions: &mut Partitions,
         from: NodeId,
         ownership: Ownership,
         message: DoorMessage,
@@ -282,7 +287,7 @@ impl Doors {
             if self.record(cx, door).is_none_or(|known| known.generation < generation) {
                 let record = DoorRecord { door, owner: cx.me.id, generation, source: Some(source) };
                 self.won.insert(door, record);
-                self.follow_record(cx, gateway, door);
+                self.follow_record(cx, partitions, door);
             }
         }
         let door =
@@ -293,13 +298,13 @@ impl Doors {
                 if from == departure.target =>
             {
                 departure.check_hold_point(cx, &mut self.holds);
-                departure.hear(cx, gateway, answer);
+                departure.hear(cx, partitions, answer);
             }
             (_, DoorMessage::ToTarget { request: Request::Ping, .. }) if self.awaits_front => {}
             (Role::Arriving(arrival), DoorMessage::ToTarget { released, request })
                 if from == arrival.source =>
             {
-                arrival.hear(cx, gateway, address, released, request);
+                arrival.hear(cx, partitions, address, released, request);
             }
             (Role::Arriving(arrival), DoorMessage::Orphaned { .. }) => {
                 arrival.take_over(cx, address)
@@ -381,10 +386,10 @@ impl Doors {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        gateway: &mut Gateway,
+        partitions: &mut Partitions,
         lease_until: Instant,
     ) {
-        self.take_verdicts(cx, gateway);
+        self.take_verdicts(cx, partitions);
         let is_busy = |door: &Door| matches!(&door.role, Role::Leaving(it) if it.is_busy());
         let busy = || self.departures().filter(|it| it.is_busy());
         let mut may_start = !busy().any(|it| it.keeps_the_pace(cx, busy().count()));
@@ -399,7 +404,8 @@ impl Doors {
             door.address.advance(cx, door.record.ownership(), lease_until, stays);
             // A door that failed to open is opened again, which would drop its frozen sockets.
             let may_leave = may_start && door.address.room().is_some();
-            endings.extend(door.advance(cx, gateway, may_leave).map(|owner| (door.record, owner)));
+            endings
+                .extend(door.advance(cx, partitions, may_leave).map(|owner| (door.record, owner)));
             may_start &= was_busy || !is_busy(door);
         }
         // A move has its ending until the directory has taken that, and must count as one failure.
@@ -415,7 +421,7 @@ impl Doors {
         }
     }
 
-    fn take_verdicts(&mut self, cx: &mut Context, gateway: &mut Gateway) {
+    fn take_verdicts(&mut self, cx: &mut Context, partitions: &mut Partitions) {
         let mut winners = Vec::new();
         self.writing.retain(|&door, &mut (write, record)| {
             match cx.writes.verdict(write) {
@@ -427,7 +433,7 @@ impl Doors {
         });
         for record in winners {
             self.won.insert(record.door, record);
-            self.follow_record(cx, gateway, record.door);
+            self.follow_record(cx, partitions, record.door);
         }
     }
 }
@@ -437,7 +443,7 @@ impl Door {
     fn advance(
         &mut self,
         cx: &mut Context,
-        gateway: &mut Gateway,
+        partitions: &mut Partitions,
         may_start: bool,
     ) -> Option<NodeId> {
         match &mut self.role {
@@ -448,9 +454,9 @@ impl Door {
             }
             Role::Leaving(departure) => {
                 if departure.ending().is_none() && is_gone(&cx.view, departure.target) {
-                    departure.fail(cx, gateway, "the target is dead");
+                    departure.fail(cx, partitions, "the target is dead");
                 }
-                departure.advance(cx, gateway, may_start);
+                departure.advance(cx, partitions, may_start);
                 departure.ending().map(|ending| match ending {
                     Ending::Finished => departure.target,
                     Ending::Undone => cx.me.id,
@@ -459,9 +465,10 @@ impl Door {
         }
     }
 
-    fn close(mut self, cx: &mut Context, gateway: &mut Gateway) {
+    fn close(mut self, cx: &mut Context, partitions: &mut Partitions) {
         if let Role::Leaving(departure) = &mut self.role {
-            departure.give_back(cx, gateway);
+            departure.give_back(cx);
+            partitions.end_move(self.record.door, Some(departure.target));
         }
         cx.act(Action::Door(self.record.ownership(), DoorAction::Close));
     }

@@ -11,17 +11,20 @@ use crate::api::client::{ClientEvent, Grant};
 use crate::api::config::{Config, Identity};
 use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::context::Context;
-use crate::driver::Action;
+use crate::driver::{Action, Event};
 use crate::ids::{ConnectionId, Generation, NodeId};
-use crate::lending::Gateway;
 use crate::load::{Deadline, Holdings};
 use crate::partition::Partition;
+use crate::partitions::Partitions;
 use crate::peer::door::{Answer, BatchNumber};
 use crate::time::{Instant, Now, WallTime};
 
 struct Source {
     cx: Context,
-    gateway: Gateway,
+    partitions: Partitions,
+    partition: Partition,
+    /// What the driver has been asked to do with the door.
+    actions: Vec<DoorAction>,
     departure: Departure,
     batches: u32,
 }
@@ -29,12 +32,38 @@ struct Source {
 impl Source {
     fn waiting() -> Self {
         let me = Identity { takes_doors: true, ..Identity::for_test(NodeId(1)) };
-        let cx =
+        let mut cx =
             Context::new(Config::default(), me, 0, Now { instant: Instant(0), wall: WallTime(0) });
         let ownership =
             Ownership { door: DoorId("10.0.0.1:443".parse().unwrap()), generation: Generation(2) };
         let departure = Departure::new(&cx, ownership, NodeId(2), false);
-        Self { gateway: Gateway::new(Partition::for_test(&cx)), cx, departure, batches: 0 }
+        let mut partitions = Partitions::default();
+        let partition = partitions.add(&mut cx, Box::new(|_| false));
+        partitions.follow_node(&cx, true);
+        partitions.flush(&mut cx);
+        let mut source =
+            Self { cx, partitions, partition, actions: Vec::new(), departure, batches: 0 };
+        source.serve([]);
+        source
+    }
+
+    /// Gives the partition its instructions and these events, and lets it report.
+    fn serve(&mut self, events: impl IntoIterator<Item = (ConnectionId, ClientEvent)>) {
+        let now = self.cx.now;
+        while let Some(action) = self.cx.poll_action() {
+            match action {
+                Action::Instruct(_, it) => self.partition.handle(now, Event::Instructions(it)),
+                Action::Door(_, action) => self.actions.push(action),
+                _ => {}
+            }
+        }
+        events.into_iter().for_each(|(id, it)| self.partition.handle(now, Event::Client(id, it)));
+        self.partition.advance(now);
+        while let Some(action) = self.partition.poll_action() {
+            if let Action::Report(reports) = action {
+                self.partitions.hear(&mut self.cx, reports);
+            }
+        }
     }
 
     fn diverted() -> Self {
@@ -51,11 +80,14 @@ impl Source {
     }
 
     fn handle(&mut self, event: DoorEvent) {
-        self.departure.handle(&mut self.cx, &mut self.gateway, &mut DoorAddress::new(), event);
+        let picked =
+            if let DoorEvent::Picked { connections, .. } = &event { &connections[..] } else { &[] };
+        self.serve(picked.iter().map(|id| (*id, ClientEvent::Picked)));
+        self.departure.handle(&mut self.cx, &mut self.partitions, &mut DoorAddress::new(), event);
     }
 
     fn hear(&mut self, answer: Answer) {
-        self.departure.hear(&mut self.cx, &mut self.gateway, answer);
+        self.departure.hear(&mut self.cx, &mut self.partitions, answer);
     }
 
     fn stall_ms(&mut self, ms: u64) {
@@ -65,9 +97,9 @@ impl Source {
     /// What the driver has been asked to do by then.
     fn after_ms(&mut self, ms: u64) -> Vec<DoorAction> {
         self.stall_ms(ms);
-        self.departure.advance(&mut self.cx, &mut self.gateway, true);
-        let on_door = |action| if let Action::Door(_, it) = action { Some(it) } else { None };
-        std::iter::from_fn(|| self.cx.poll_action()).filter_map(on_door).collect()
+        self.departure.advance(&mut self.cx, &mut self.partitions, true);
+        self.serve([]);
+        std::mem::take(&mut self.actions)
     }
 
     fn send_batch(&mut self) -> BatchNumber {
@@ -107,7 +139,7 @@ fn a_door_does_not_begin_to_leave_for_a_target_that_has_since_fallen_silent() {
     source.hear(Answer::Ready { room: 9 });
     for _ in 0..3 {
         source.stall_ms(100);
-        source.departure.advance(&mut source.cx, &mut source.gateway, false);
+        source.departure.advance(&mut source.cx, &mut source.partitions, false);
     }
     assert_eq!(source.after_ms(100), []);
 }
@@ -258,7 +290,7 @@ fn a_batch_is_cut_by_its_clients_unacknowledged_messages_and_shrinks_after_a_fai
             speaks_json,
         };
         for event in [opened].into_iter().chain(frames.map(ClientEvent::Frame)) {
-            source.gateway.with(&mut source.cx, |gateway, cx| gateway.handle(cx, id, event));
+            source.serve([(id, event)]);
         }
     }
     for size in [4, 2, 1] {
@@ -266,9 +298,9 @@ fn a_batch_is_cut_by_its_clients_unacknowledged_messages_and_shrinks_after_a_fai
         assert!((0..3).any(|_| matches!(source.after_ms(1)[..], [.., DoorAction::Pick(_)])));
         source.handle(DoorEvent::Picked { connections: backends.clone(), left: 0 });
         assert_eq!(source.after_ms(0), [DoorAction::Freeze(size)]);
-        let tally = source.gateway.with(&mut source.cx, |gateway, cx| gateway.tally(cx));
-        assert_eq!(tally.connections, 9 - size as u64);
+        assert_eq!(source.partitions.connection_count(), 9 - size as u64);
         source.handle(DoorEvent::Frozen(vec![Some(Bytes::new()); size]));
         assert_eq!(source.after_ms(10_000)[0], DoorAction::Thaw);
+        source.serve(backends.iter().map(|id| (*id, ClientEvent::Woken)));
     }
 }

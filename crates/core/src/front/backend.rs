@@ -13,7 +13,7 @@ use crate::cluster::front_record::FrontRecord;
 use crate::context::Context;
 use crate::doors::Doors;
 use crate::ids::NodeId;
-use crate::lending::Gateway;
+use crate::partitions::Partitions;
 use crate::peer::Traffic;
 use crate::peer::front::{ForwarderReport, FrontMessage, NodeReport, Probe};
 use crate::placer;
@@ -115,7 +115,12 @@ impl Backend {
         }
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Context, doors: &mut Doors, gateway: &mut Gateway) {
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        doors: &mut Doors,
+        partitions: &mut Partitions,
+    ) {
         if self.record.version == 0 {
             self.read_directory(cx);
         }
@@ -142,7 +147,7 @@ impl Backend {
                 self.record.name(awaited.into_iter().find(|id| self.watches.contains_key(id)));
             let failure =
                 failure.or(silent.map(|name| format!("the forwarder {name} doesn't answer")));
-            doors.handle(cx, gateway, ownership, DoorEvent::Probed(failure.map_or(Ok(()), Err)));
+            doors.handle(cx, partitions, ownership, DoorEvent::Probed(failure.map_or(Ok(()), Err)));
             cx.wake_now();
         }
     }

@@ -8,7 +8,7 @@ use crate::api::front::{FrontEvent, Layout};
 use crate::context::Context;
 use crate::doors::Doors;
 use crate::ids::NodeId;
-use crate::lending::Gateway;
+use crate::partitions::Partitions;
 use crate::peer::front::FrontMessage;
 
 #[derive(Debug)]
@@ -67,11 +67,16 @@ impl Front {
         }
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context, doors: &mut Doors, gateway: &mut Gateway) {
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        doors: &mut Doors,
+        partitions: &mut Partitions,
+    ) {
         match self {
             Self::None => {}
-            Self::Held(backend) => backend.advance(cx, doors, gateway),
-            Self::Shared(sharer) => sharer.advance(cx, doors, gateway),
+            Self::Held(backend) => backend.advance(cx, doors, partitions),
+            Self::Shared(sharer) => sharer.advance(cx, doors, partitions),
         }
     }
 

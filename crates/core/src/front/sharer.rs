@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::doors::Doors;
 use crate::driver::Action;
 use crate::ids::NodeId;
-use crate::lending::Gateway;
+use crate::partitions::Partitions;
 use crate::peer::Traffic;
 use crate::peer::front::{Fact, FrontMessage};
 use crate::time::Instant;
@@ -89,7 +89,12 @@ impl Sharer {
         }
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Context, doors: &mut Doors, gateway: &mut Gateway) {
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        doors: &mut Doors,
+        partitions: &mut Partitions,
+    ) {
         if !cx.view.is_founded() || cx.view.member(cx.me.id).is_none() {
             return;
         }
@@ -114,7 +119,7 @@ impl Sharer {
                         awaited.map(|name| format!("{name} doesn't send its packets there yet"));
                     doors.handle(
                         cx,
-                        gateway,
+                        partitions,
                         ownership,
                         DoorEvent::Probed(failure.map_or(Ok(()), Err)),
                     );

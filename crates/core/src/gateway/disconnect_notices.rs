@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use decant_wire::{Binding, Code};
+use decant_wire::{Binding, Channel, Code};
 
 use super::Connection;
 use super::channel::{ChannelState, Stage};
@@ -16,7 +16,7 @@ use crate::mail::{Attempt, Epoch, Mail, News, Receipt, SessionMail};
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
-pub(crate) struct DisconnectNotices {
+pub(super) struct DisconnectNotices {
     unheard: BTreeMap<SessionId, DisconnectNotice>,
     /// Those of the connections that have moved to a node, in case it dies before this time.
     moved: Vec<(NodeId, Instant, DisconnectNotices)>,
@@ -94,10 +94,8 @@ impl DisconnectNotices {
     }
 
     /// Prepares those of an exported connection, in case the node dies that it has gone to.
-    pub(crate) fn keep_for(&mut self, cx: &Context, exported: &[u8]) {
-        if let Some(connection) = super::unpack(cx, exported) {
-            self.unheard.extend(Self::of(cx, &connection, false));
-        }
+    pub(super) fn keep_for(&mut self, cx: &Context, connection: &Connection) {
+        self.unheard.extend(Self::of(cx, connection, false));
     }
 
     /// Sends those that were kept.
@@ -119,6 +117,7 @@ impl DisconnectNotices {
 
     fn insert(&mut self, cx: &mut Context, (session, mut notice): (SessionId, DisconnectNotice)) {
         if self.unheard.get(&session).is_none_or(|other| other.epoch <= notice.epoch) {
+            cx.claim_session(session.with_channel(Channel(0)));
             notice.send(cx, session);
             self.unheard.insert(session, notice);
         }
@@ -157,6 +156,11 @@ impl DisconnectNotices {
 
     pub(super) fn has(&self, session: SessionId) -> bool {
         self.unheard.contains_key(&session)
+    }
+
+    /// The same for any channel of the session with this channel 0.
+    pub(super) fn has_any(&self, session: SessionId) -> bool {
+        self.unheard.range(session..=session.with_channel(Channel(u32::MAX))).next().is_some()
     }
 
     pub(super) fn hear(&mut self, cx: &mut Context, receipt: Receipt, news: &News) {

@@ -92,6 +92,11 @@ impl Input {
         *self.sum_for(unacked) -= unacked.message.cost();
     }
 
+    /// All that it holds.
+    pub(super) fn bytes(&self) -> usize {
+        self.in_window + self.on_credit + self.pieces.len() + self.overflow.len()
+    }
+
     fn sum_for(&mut self, unacked: &Unacked) -> &mut usize {
         if unacked.had_credit { &mut self.on_credit } else { &mut self.in_window }
     }
@@ -303,13 +308,16 @@ impl Connection {
         // The emptier the pool, the smaller the wants that it grants. So large ones hold up no smaller ones.
         let (size, parts) =
             (2 * pool_bytes(cx), if self.grant.backend { 1 } else { SUBJECTS_TO_FILL_POOL });
+        let since = self.input.waits_since;
         let waits = match bytes <= credit.input.free(size) / parts {
-            true => credit.least_refused.is_some_and(|it| it <= bytes * parts),
+            true => credit.has_want_ahead(bytes * parts, since),
             // Plain clients stand in no line, and may never leave room. So such wants take turns.
-            false => credit.least_refused.is_some() || credit.input_on_credit.is_drawn_on(),
+            false => {
+                credit.has_want_ahead(usize::MAX, since) || credit.input_on_credit.is_drawn_on()
+            }
         };
         if waits {
-            credit.least_refused = credit.least_refused.into_iter().chain([bytes * parts]).min();
+            credit.refuse_want(bytes * parts, since);
         }
         !waits
     }
@@ -388,8 +396,7 @@ impl Gateway {
     pub(super) fn judge_upload(&mut self, cx: &mut Context, id: ConnectionId, quiet_for: Duration) {
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.input.is_stalled(cx)
-            && (self.shared.credit.least_refused.is_some()
-                || self.shared.credit.holds_large_messages)
+            && self.shared.credit.lacks_input()
             && !quiet_for.is_zero()
         {
             let input = &mut connection.input;

@@ -31,7 +31,7 @@ use crate::api::tuning::gateway::{
 };
 use crate::context::partition::Context;
 use crate::ids::ConnectionId;
-use crate::mail::{Mail, News, Receipt, SessionMail};
+use crate::mail::{News, Receipt};
 use crate::time::{Instant, WallTime};
 
 /// For how long an actor may have been forgetting an earlier copy of a join.
@@ -93,7 +93,7 @@ impl Gateway {
     pub(super) fn handle_news_of_join(
         &mut self,
         cx: &mut Context,
-        Receipt { session, binding, .. }: Receipt,
+        receipt @ Receipt { session, .. }: Receipt,
         news: &News,
     ) -> bool {
         if !matches!(news, News::Late(..) | News::MayForget(_)) {
@@ -105,8 +105,8 @@ impl Gateway {
             Some((*id, attempt))
         });
         match (news, joining) {
-            (&News::MayForget(actor), None) => {
-                cx.post(actor, Mail::Session(session, binding, SessionMail::Forget));
+            (_, None) => {
+                news.answer_if_lacking(receipt).into_iter().for_each(|(to, mail)| cx.post(to, mail))
             }
             (&News::Late(late, at), Some((id, attempt))) if late == attempt => {
                 let connection = self.connections.get_mut(&id).expect("it was just found");
@@ -318,6 +318,7 @@ mod tests {
     use crate::driver::Action;
     use crate::gateway::Gateway;
     use crate::ids::{Generation, NodeId, Range};
+    use crate::mail::Mail;
     use crate::peer::partition::Tick;
     use crate::time::{Now, WallTime};
 

@@ -32,6 +32,7 @@ use crate::driver::Action;
 use crate::ids::ConnectionId;
 use crate::mail::delivery_weight;
 use crate::mail::views::Version;
+use crate::peer::partition::Report;
 use crate::time::Instant;
 
 fn pool_bytes(cx: &Context) -> usize {
@@ -341,16 +342,16 @@ impl Connection {
             let (credit, held) = (&mut shared.credit, self.output.unwritten + self.output.reserved);
             let lacks = || self.channels.get(&channel).into_iter().flat_map(|it| it.lacks(cx));
             let room = |bytes| self.find_room(cx, credit, (held, bytes), has_turn);
-            let first = lacks().next().map(|(lack, _)| lack);
+            let first = lacks().next();
             let next = lacks().find_map(|(lack, bytes)| Some((lack, bytes, room(bytes)?)));
-            if first.is_some() && next.is_none() {
+            if let (Some((_, bytes)), None) = (first, next) {
                 let tuning = &cx.config.tuning.credit;
                 let may_be_passed = room(tuning.paid_resend_bytes as usize).is_some();
                 if held <= tuning.allowance_bytes
                     && !self.waits_for_its_subject(cx, credit)
                     && !std::mem::replace(&mut self.output.is_in_line, true)
                 {
-                    credit.line.push_back(id);
+                    credit.line.join(id, bytes);
                 }
                 if !may_be_passed {
                     return;
@@ -359,7 +360,7 @@ impl Connection {
                 continue;
             }
             // A view that its own channel's deliveries pass keeps its place too.
-            if first == next.map(|(lack, ..)| lack) {
+            if first.map(|(lack, _)| lack) == next.map(|(lack, ..)| lack) {
                 self.output.to_catch_up.remove(place);
                 self.channels.entry(channel).and_modify(|it| it.awaits_room = false);
             }
@@ -376,11 +377,13 @@ impl Connection {
 
 impl Gateway {
     /// Gives the room that has come free in the pool of output to those who have waited longest.
-    pub(super) fn serve_line(&mut self, cx: &mut Context) {
-        while let Some(&id) = self.shared.credit.line.front()
-            && self.shared.credit.free_output(cx) > 0
+    pub(crate) fn serve_line(&mut self, cx: &mut Context) {
+        while let credit = &self.shared.credit
+            && !credit.line.is_empty()
+            && let free @ 1.. = credit.free_output(cx)
+            && let Some(id) =
+                credit.line.next(credit.partition, free, |it| cx.report(Report::HasRoom(it)))
         {
-            self.shared.credit.line.pop_front();
             if let Some(connection) = self.connections.get_mut(&id)
                 && std::mem::take(&mut connection.output.is_in_line)
             {

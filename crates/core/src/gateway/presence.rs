@@ -11,20 +11,17 @@ use crate::api::client::{ClientAction, Presence};
 use crate::context::partition::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
-use crate::mail::{Mail, News, Receipt, SessionMail};
+use crate::mail::{News, Receipt};
 
 impl Gateway {
     /// Tells an actor that misses a session if this node has neither its channel nor news of its end.
     pub(super) fn answer_if_lacking(&self, cx: &mut Context, receipt: Receipt, news: &News) {
-        let (&News::Missed(actor, epoch), Receipt { session, binding, .. }) = (news, receipt)
-        else {
-            return;
-        };
+        let (News::Missed(..), Receipt { session, binding, .. }) = (news, receipt) else { return };
         let id = self.by_session.get(&session.with_channel(Channel(0)));
         let state = id.and_then(|id| self.connections[id].channels.get(&session.channel()));
         let is_here = state.is_some_and(|it| it.binding().is_none_or(|it| it == binding));
         if !is_here && !self.shared.disconnect_notices.has(session) {
-            cx.post(actor, Mail::Session(session, binding, SessionMail::MayBeAway(epoch)));
+            news.answer_if_lacking(receipt).into_iter().for_each(|(to, mail)| cx.post(to, mail));
         }
     }
 }

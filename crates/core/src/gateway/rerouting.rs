@@ -44,7 +44,7 @@ pub(super) struct Rerouting {
     due: VecDeque<Step>,
     /// The idle channels, each with the time at which it is due.
     later: BTreeSet<Planned>,
-    /// The digests by their numbers, and the last such number.
+    /// The digests by their numbers, and the last such number. Its remainder names the partition.
     digests: BTreeMap<u64, Unanswered>,
     last_digest: u64,
     /// How many messages this pass has sent again.
@@ -59,6 +59,10 @@ enum Step {
 }
 
 impl Rerouting {
+    pub(super) fn new(partition: usize) -> Self {
+        Self { last_digest: partition as u64, ..Self::default() }
+    }
+
     fn make_due(&mut self, until: Instant) {
         while let Some(&(_, id, channel)) = self.later.first().filter(|(at, ..)| *at <= until) {
             self.later.pop_first();
@@ -79,7 +83,7 @@ impl Rerouting {
     ) {
         let planned = Vec::from_iter(channels.iter().map(|it| it.1));
         self.later.extend(planned.iter().map(|&(at, id, channel)| (at + patience, id, channel)));
-        self.last_digest += 1;
+        self.last_digest += ConnectionId::PARTITIONS as u64;
         self.digests.insert(self.last_digest, Unanswered { channels: planned, patience });
         let digest = channels.iter().map(|it| it.2.clone()).collect();
         let digest = Announcement::Digest(Round(self.last_digest), digest);

@@ -398,6 +398,16 @@ pub(crate) enum News {
 }
 
 impl News {
+    /// What a node answers that lacks the receipt's channel, and to which actor.
+    pub(crate) fn answer_if_lacking(&self, receipt: Receipt) -> Option<(ActorId, Mail)> {
+        let (actor, answer) = match *self {
+            Self::MayForget(actor) => (actor, SessionMail::Forget),
+            Self::Missed(actor, epoch) => (actor, SessionMail::MayBeAway(epoch)),
+            _ => return None,
+        };
+        Some((actor, Mail::Session(receipt.session, receipt.binding, answer)))
+    }
+
     /// Whether it refuses the join whose last copy this is. One that was repeated after what it answers
     /// may yet be admitted, so its client must not be told no.
     pub(crate) fn refuses(&self, last_copy: Option<(Attempt, u32)>) -> bool {

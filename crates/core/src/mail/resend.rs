@@ -39,6 +39,8 @@ pub(crate) struct ResendLimiter {
     due_lately: u32,
     /// How many times as patient as usual the node is.
     stretch: u32,
+    /// Each of those is taken to have as many senders due.
+    pub(crate) other_partitions: u32,
 }
 
 impl ResendLimiter {
@@ -88,7 +90,8 @@ impl ResendLimiter {
 
     fn grants(&mut self, random: &mut fastrand::Rng) -> bool {
         self.due_now += 1;
-        let rivals = self.due_now.max(self.due_lately) * self.stretch.max(1);
+        let rivals =
+            self.due_now.max(self.due_lately) * self.stretch.max(1) * (self.other_partitions + 1);
         rivals <= RESENDS_PER_TICK || random.u32(..rivals) < RESENDS_PER_TICK
     }
 }

@@ -9,18 +9,17 @@ use std::time::Duration;
 use super::Node;
 use crate::api::warning::Warning;
 use crate::driver::Reports;
-use crate::lending::Assistant;
+use crate::partition::Partition;
 use crate::placer;
 
 impl Node {
-    pub(super) fn hear_partitions(&mut self) {
-        while let Some(reports) = self.gateway.poll_reports() {
-            self.hear_partition(reports);
-            self.cx.wake_now();
-        }
+    /// Makes another partition for its clients. A node needs at least one, and all before it handles any event.
+    pub fn add_partition(&mut self) -> Partition {
+        let game = self.hosts.setup().game.clone();
+        self.partitions.add(&mut self.cx, Box::new(move |actor| game.is_real_time(actor)))
     }
 
-    fn hear_partition(&mut self, reports: Reports) {
+    pub(super) fn hear_partition(&mut self, reports: Reports) {
         let takes_clients = self.partitions.may_take_clients();
         for (subjects, why) in self.partitions.hear(&mut self.cx, reports) {
             let (count, example) = (subjects.len(), subjects[0].clone());
@@ -30,26 +29,6 @@ impl Node {
         }
         // The end of a drain waits for that.
         self.replan |= takes_clients && !self.partitions.may_take_clients();
-    }
-
-    /// What another thread needs to work on the gateway while that is [lent](Self::lend_gateway).
-    pub fn assistant(&self) -> Assistant {
-        self.gateway.assistant()
-    }
-
-    /// Lends the gateway to the [`Assistant`], if it can, and says whether that has it. Call it only when all
-    /// actions for clients so far are on their way. The node takes it back whenever it needs it. Until then
-    /// the assistant must have a shift after each pass that leaves it dispatches.
-    pub fn lend_gateway(&mut self) -> bool {
-        self.gateway.lend(&self.cx)
-    }
-
-    /// Ends a loan of the gateway.
-    pub fn recall_gateway(&mut self) {
-        if self.gateway.if_here().is_none() {
-            self.gateway.recall(&mut self.cx);
-            self.cx.wake_now();
-        }
     }
 
     pub(super) fn takes_clients(&self) -> bool {

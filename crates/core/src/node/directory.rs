@@ -69,8 +69,9 @@ impl Node {
             cx.clock.witness(Collector::time_of_last_round(cx));
         }
         if changes.members || !changes.doors.is_empty() {
-            self.doors.learn(cx, &mut self.gateway, &changes.doors);
+            self.doors.learn(cx, &mut self.partitions, &changes.doors);
             self.front.learn(cx, &changes.doors);
+            self.partitions.outdate_alternatives();
         }
         changes.bans.iter().for_each(|subject| self.partitions.follow_ban(cx, subject));
         if !changes.died.is_empty() {

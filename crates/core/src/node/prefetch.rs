@@ -12,7 +12,6 @@ impl Node {
         if events.len() < 2 {
             return;
         }
-        self.gateway.if_here().inspect(|it| it.prefetch(events));
         self.hosts.peek().prefetch_reports(events.iter().filter_map(|event| match event {
             Event::Done(Done { id, result: JobResult::Visit(report) }) => Some((*id, &**report)),
             _ => None,

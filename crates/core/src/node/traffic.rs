@@ -59,10 +59,6 @@ impl Node {
                 self.handle_traffic(self.cx.me.id, traffic);
             } else if let Some((range, change)) = self.cx.routes.poll_changed() {
                 self.reroute(range, change);
-            } else if let Some((_, instructions)) = self.partitions.poll_instructions() {
-                self.gateway.obey(&mut self.cx, instructions);
-                self.hear_partitions();
-                continue;
             } else {
                 return;
             }
@@ -83,7 +79,7 @@ impl Node {
         cx.commit_interval.news += news;
         match traffic {
             Traffic::ToActor(envelope) => hosts.receive(cx, envelope),
-            Traffic::ToGateway(dispatch) => self.partitions.dispatch(dispatch),
+            Traffic::ToGateway(dispatch) => self.partitions.dispatch(cx, dispatch),
             Traffic::Probe(message) => {
                 self.partitions.handle_probe(cx, from, message, self.doors.moves_sockets());
             }
@@ -173,7 +169,7 @@ impl Node {
                 }
             }
             Traffic::Door(ownership, message) => {
-                self.doors.hear(cx, &mut self.gateway, from, ownership, message)
+                self.doors.hear(cx, &mut self.partitions, from, ownership, message)
             }
             Traffic::Front(message) => self.front.hear(cx, from, message),
             Traffic::Detour(_) => unreachable!("it comes only from peers"),

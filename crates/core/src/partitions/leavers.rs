@@ -5,7 +5,7 @@
 //! deadline demands more. The same limit holds for each drain and for each destination, which all
 //! drains share. So drains to many nodes go side by side, and those through one balancer take turns.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Partitions;
@@ -19,11 +19,11 @@ use crate::placer::{self, clients_dial_nodes};
 #[derive(Default)]
 pub(super) struct Leavers {
     wish: Wish,
-    /// The clients that have yet to be asked, each with its partition, and the node that has invited it, if one has.
-    unasked: Vec<(usize, ConnectionId, Option<NodeId>)>,
+    /// The clients that have yet to be asked, each with the node that has invited it, if one has.
+    unasked: Vec<(ConnectionId, Option<NodeId>)>,
     /// Those that were asked once, and have neither left nor taken so long that they are asked again.
     /// Each has its destination: a node, or `None` if a balancer or the client chooses.
-    open: Vec<(ConnectionId, Option<NodeId>)>,
+    open: BTreeMap<ConnectionId, Option<NodeId>>,
 }
 
 /// Which clients are to leave.
@@ -37,13 +37,13 @@ enum Wish {
 
 impl Leavers {
     pub(super) fn settle(&mut self, id: ConnectionId) {
-        self.open.retain(|(other, _)| *other != id);
+        self.open.remove(&id);
     }
 
     /// Whether another handover to this destination may be open.
     fn has_room(&self, cx: &Context, destination: Option<NodeId>) -> bool {
         let most = cx.config.tuning.drains.open_handovers;
-        let bound_there = self.open.iter().filter(|(_, to)| *to == destination);
+        let bound_there = self.open.values().filter(|to| **to == destination);
         self.open.len() < most && bound_there.count() < most.div_ceil(cx.drains.size().max(1))
     }
 }
@@ -89,7 +89,7 @@ impl Partitions {
         for it in self.all.iter_mut().filter(|it| it.tally.connections > 0) {
             let part = (count * it.tally.connections).div_ceil(left);
             (count, left) = (count - part, left - it.tally.connections);
-            it.outbox.extend((part > 0).then(|| Instruction::Leave(step(part))));
+            it.outbox.list.extend((part > 0).then(|| Instruction::Leave(step(part))));
         }
     }
 
@@ -102,15 +102,12 @@ impl Partitions {
     ) {
         let Leavers { wish, unasked, open } = &mut self.leavers;
         // The partition may have made its list before it was told to ask these.
-        let asked = BTreeSet::from_iter(open.iter().map(|(id, _)| *id));
-        ids.retain(|id| !asked.contains(id));
-        let listed = ids.iter().map(|id| (partition, *id, inviter));
+        ids.retain(|id| !open.contains_key(id));
+        let listed = ids.iter().map(|id| (*id, inviter));
         match (*wish, inviter) {
-            (Wish::AllAtOnce, None) => {
-                ids.into_iter().for_each(|id| self.ask_client(cx, (partition, id), None))
-            }
+            (Wish::AllAtOnce, None) => ids.into_iter().for_each(|id| self.ask_client(cx, id, None)),
             (Wish::All, None) => {
-                unasked.retain(|(other, ..)| *other != partition);
+                unasked.retain(|(id, _)| id.partition() != partition);
                 unasked.extend(listed);
             }
             // The list is worked off from its end.
@@ -121,7 +118,7 @@ impl Partitions {
 
     /// Asks as many clients as the pace allows.
     pub(crate) fn ask_to_hand_over(&mut self, cx: &mut Context) {
-        while let Some(&(partition, id, inviter)) = self.leavers.unasked.last() {
+        while let Some(&(id, inviter)) = self.leavers.unasked.last() {
             let is_busy = |node| !self.leavers.has_room(cx, Some(node));
             let to = inviter.or_else(|| emptiest_node(cx, is_busy));
             let urgency = match (self.leavers.has_room(cx, to), inviter) {
@@ -136,19 +133,14 @@ impl Partitions {
             }
             self.leavers.unasked.pop();
             cx.pace.spend(Work::Clients, 1.0);
-            self.ask_client(cx, (partition, id), to);
+            self.ask_client(cx, id, to);
         }
     }
 
-    fn ask_client(
-        &mut self,
-        cx: &mut Context,
-        (partition, id): (usize, ConnectionId),
-        to: Option<NodeId>,
-    ) {
-        self.leavers.open.push((id, to));
+    fn ask_client(&mut self, cx: &mut Context, id: ConnectionId, to: Option<NodeId>) {
+        self.leavers.open.insert(id, to);
         let url = url_of_one_node(cx, to);
-        self.tell(partition, Instruction::Leave(Leave::Ask(id, url)));
+        self.tell(id.partition(), Instruction::Leave(Leave::Ask(id, url)));
     }
 
     /// Closes the clients that have vanished, of a drain that began with `at_start`.

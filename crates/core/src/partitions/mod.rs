@@ -7,26 +7,36 @@ mod alternatives;
 mod leavers;
 mod probes;
 mod questions;
+mod sessions;
+mod sockets;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
 pub(crate) use self::questions::Sequel;
-use self::{leavers::Leavers, questions::Questions};
-use crate::api::game::Game;
+use self::{leavers::Leavers, questions::Questions, sessions::Sessions, sockets::Picks};
+use crate::api::tuning::gateway::ALTERNATIVES_LAST;
+use crate::api::tuning::mail::ITEMS_PER_CHUNK;
 use crate::cluster::routes::Change;
 use crate::context::{self, Context};
-use crate::gateway::Gateway;
-use crate::ids::{NodeId, Range};
-use crate::mail::Dispatch;
-use crate::partition::Partition;
+use crate::driver::Action;
+use crate::gateway::{Gateway, Pools};
+use crate::ids::{ConnectionId, NodeId, Range};
+use crate::partition::{IsRealTime, Partition};
 use crate::peer::Round;
 use crate::peer::partition::{Instruction, Instructions, Outlook, Report, Reports, Tally, Tick};
+use crate::time::Instant;
 
 #[derive(Default)]
 pub(crate) struct Partitions {
     all: Vec<Remote>,
     /// As they were last told.
     outlook: Option<Outlook>,
+    alternatives_until: Instant,
+    pools: Pools,
+    sessions: Sessions,
+    picks: Picks,
     questions: Questions,
     leavers: Leavers,
     /// A neighbour that has the directory, which is asked about the dead while this node hasn't.
@@ -36,7 +46,7 @@ pub(crate) struct Partitions {
 /// One partition.
 #[derive(Default)]
 struct Remote {
-    outbox: Vec<Instruction>,
+    outbox: Instructions,
     tally: Tally,
 }
 
@@ -44,31 +54,37 @@ struct Remote {
 pub(crate) type Cut = (Vec<String>, &'static str);
 
 impl Partitions {
-    pub(crate) fn add(&mut self, cx: &mut Context, game: Arc<dyn Game + Send + Sync>) -> Partition {
+    pub(crate) fn add(&mut self, cx: &mut Context, is_real_time: IsRealTime) -> Partition {
+        let number = self.all.len();
         assert!(self.outlook.is_none(), "a partition must hear all from the node's first pass on");
+        assert!(number < ConnectionId::PARTITIONS, "an id can't name partition {number}");
         let (config, me, seed) = (cx.config.clone(), cx.me.clone(), cx.random.u64(..));
         let cx = context::partition::Context::new(config, me, seed, cx.now);
         self.all.push(Remote::default());
-        let is_real_time = Box::new(move |actor: &_| game.is_real_time(actor));
-        Partition::new(self.all.len() - 1, cx, Gateway::default(), is_real_time)
+        Partition::new(number, cx, Gateway::new(number, self.pools.clone()), is_real_time)
     }
 
+    /// A peer may name a partition that this node lacks.
     fn tell(&mut self, partition: usize, instruction: Instruction) {
-        self.all[partition].outbox.push(instruction);
+        if let Some(it) = self.all.get_mut(partition) {
+            it.outbox.list.push(instruction);
+        }
     }
 
     pub(crate) fn tell_all(&mut self, instruction: Instruction) {
-        self.all.iter_mut().for_each(|it| it.outbox.push(instruction.clone()));
+        self.all.iter_mut().for_each(|it| it.outbox.list.push(instruction.clone()));
     }
 
-    /// The next partition that has instructions, and those.
-    pub(crate) fn poll_instructions(&mut self) -> Option<(usize, Instructions)> {
-        let (number, it) = self.all.iter_mut().enumerate().find(|(_, it)| !it.outbox.is_empty())?;
-        Some((number, Instructions(std::mem::take(&mut it.outbox))))
-    }
-
-    pub(crate) fn dispatch(&mut self, dispatch: Dispatch) {
-        self.tell(0, Instruction::Dispatch(dispatch));
+    /// Hands the driver all instructions so far.
+    pub(crate) fn flush(&mut self, cx: &mut Context) {
+        for (number, it) in self.all.iter_mut().enumerate() {
+            if !it.outbox.list.is_empty() {
+                // The next pass likely has as many, unless these are a burst.
+                let list = Vec::with_capacity(it.outbox.list.len().min(ITEMS_PER_CHUNK));
+                let next = Instructions { list, ..Instructions::default() };
+                cx.act(Action::Instruct(number, std::mem::replace(&mut it.outbox, next)));
+            }
+        }
     }
 
     pub(crate) fn reroute(&mut self, cx: &Context, range: Range, change: Change) {
@@ -76,7 +92,8 @@ impl Partitions {
     }
 
     pub(crate) fn take_digested(&mut self, round: Round, others: Vec<usize>) {
-        self.tell(0, Instruction::Digested(round, others));
+        let partition = round.0 as usize % ConnectionId::PARTITIONS;
+        self.tell(partition, Instruction::Digested(round, others));
     }
 
     /// Tells them this subject's ban as the view has it, and has them enforce it.
@@ -109,19 +126,29 @@ impl Partitions {
         }
     }
 
-    /// That looks at every member and door, so it is for when the node plans.
-    pub(crate) fn tell_alternatives(&mut self, cx: &Context) {
+    /// Has the next tick look for the alternatives again, since members or doors have changed.
+    pub(crate) fn outdate_alternatives(&mut self) {
+        self.alternatives_until = Instant::default();
+    }
+
+    fn tell_alternatives(&mut self, cx: &Context) {
+        self.alternatives_until = cx.after(ALTERNATIVES_LAST);
         self.tell_all(Instruction::Alternatives(Arc::new(alternatives::find(cx))));
     }
 
     pub(crate) fn tick(&mut self, cx: &Context, counts_stragglers: bool) {
         self.tell_outlook(cx);
+        // A drain keeps learning which nodes are full.
+        if cx.is_past(self.alternatives_until) || cx.is_cordoned() {
+            self.tell_alternatives(cx);
+        }
         let look = cx.ticks_of_look();
         self.tell_all(Instruction::Tick(Box::new(Tick {
             skips_senders: look.is_none(),
             skipped: look.map_or(0, |ticks| ticks - 1),
             notes_waits: cx.waits.ticks_of_call().is_some(),
             stretch: cx.stretch_of_resends(),
+            other_partitions: self.all.len() as u32 - 1,
             lost: cx.paths.lost(cx.now.instant),
             counts_stragglers,
         })));
@@ -134,7 +161,12 @@ impl Partitions {
         for report in reports {
             match report {
                 Report::Tally(tally) => self.all[partition].tally = tally,
+                Report::Claimed(session) => _ = self.sessions.insert(session, partition as u8),
+                Report::Unclaimed(session) => _ = self.sessions.remove(&session),
+                Report::Picked(id, weight) => _ = self.picks.weights.insert(id, weight),
+                Report::Exported(id, exported) => _ = self.picks.exported.insert(id, exported),
                 Report::Silence(actor, silence) => cx.look_into(actor, silence),
+                Report::HasRoom(id) => self.tell(id.partition(), Instruction::HasRoom),
                 Report::RealTime => cx.note_real_time(),
                 Report::Answer(number, answer) => self.questions.take_answer(cx, number, answer),
                 Report::Probe(session, spare, name) => self.probe(cx, (session, spare), &name),

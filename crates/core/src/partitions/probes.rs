@@ -70,7 +70,7 @@ impl Partitions {
     }
 
     fn answer_spare(&mut self, session: SessionId, spare: ConnectionId, answer: DoorFrame) {
-        self.tell(0, Instruction::Probed(session, spare, Box::new(answer)));
+        self.tell(spare.partition(), Instruction::Probed(session, spare, Box::new(answer)));
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use decant_wire::DoorFrame;
 
 use super::liveness::ProbeMessage;
@@ -19,7 +20,13 @@ use crate::mail::resend::Silence;
 
 /// What the control loop has for one partition after a pass.
 #[derive(Debug, Default)]
-pub struct Instructions(pub(crate) Vec<Instruction>);
+pub struct Instructions {
+    pub(crate) list: Vec<Instruction>,
+    /// For how many channels it has news.
+    pub deliveries: usize,
+    /// About the memory that this news takes.
+    pub weight: usize,
+}
 
 /// What a partition has for the control loop after a pass. The loop sends the mail before it reads the reports.
 #[derive(Debug, Default)]
@@ -44,11 +51,26 @@ pub(crate) enum Instruction {
     /// This owner has said that it is behind.
     Congested(NodeId),
     Digested(Round, Vec<usize>),
+    /// The pool of output has room for one of its connections that wait.
+    HasRoom,
     /// It needs one [`Report::Answer`] with the same number.
     Question(u64, Box<Question>),
     /// The answer to a probe, for the spare connection of this session.
     Probed(SessionId, ConnectionId, Box<DoorFrame>),
     Leave(Leave),
+    Passage(ConnectionId, Passage),
+    /// This door's released connections live at that node, or else have died with it.
+    MoveEnded(DoorId, Option<NodeId>),
+}
+
+/// The steps of a connection that moves with its socket.
+#[derive(Debug, Clone)]
+pub(crate) enum Passage {
+    /// It needs one [`Report::Exported`].
+    Export,
+    /// It goes on at the target of this door's move.
+    Release(DoorId),
+    Import(Bytes),
 }
 
 /// What a partition must know of its node.
@@ -75,6 +97,7 @@ pub(crate) struct Tick {
     pub(crate) notes_waits: bool,
     /// How many times as patient as usual they are.
     pub(crate) stretch: u32,
+    pub(crate) other_partitions: u32,
     /// The peers that answer by no way.
     pub(crate) lost: Vec<NodeId>,
     pub(crate) counts_stragglers: bool,
@@ -128,8 +151,16 @@ pub(crate) enum Leave {
 pub(crate) enum Report {
     /// It differs from the last.
     Tally(Tally),
+    /// It wants the news for the session with this channel 0, or no longer.
+    Claimed(SessionId),
+    Unclaimed(SessionId),
+    /// A door has picked this connection, whose export would have about so many bytes.
+    Picked(ConnectionId, usize),
+    Exported(ConnectionId, Option<Bytes>),
     /// Mail for the shard of this actor has no answer.
     Silence(ActorId, Silence),
+    /// The pool of output has room for this connection of another partition.
+    HasRoom(ConnectionId),
     /// It has passed on input for a real-time actor.
     RealTime,
     Answer(u64, Answer),

@@ -110,10 +110,8 @@ impl Door {
     pub(super) fn freeze(&mut self, most: usize, table: &mut Tables, kernel: &Kernel) {
         let Some(diversion) = &mut self.diversion else { return };
         diversion.cut_batch(most, table, kernel);
-        // The protocol must hear of the batch before it hears that one of them has closed.
-        let position = table.events.len();
         let event = DoorEvent::Frozen(diversion.freeze(table));
-        table.events.insert(position, EdgeEvent::Door(self.ownership, event));
+        table.events.push_back(EdgeEvent::Door(self.ownership, event));
     }
 
     pub(super) fn release(&mut self, table: &mut Tables, kernel: &Kernel) {

@@ -15,6 +15,7 @@ mod worker;
 use std::{collections::BTreeMap, io, mem, ops::Range, time::Instant};
 
 use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
+use decant_core::ids::ConnectionId;
 use mio::{Interest, Token, unix::SourceFd};
 
 pub(crate) use self::{
@@ -25,13 +26,13 @@ pub(crate) use self::{
 use self::{
     diversion::{Diversion, READ_EVERY},
     door::Door,
-    steering::{Forwarding, Kernel},
+    steering::{Accepted, Forwarding, Kernel},
     tables::Tables,
     worker::{Job, Report, Worker},
 };
 use crate::{
-    DoorConfig, DoorsUnavailable, EdgeEvent, Partitions,
-    connection::Table,
+    DoorConfig, DoorsUnavailable, EdgeEvent, Partitions, Whereabouts,
+    connection::{Flow, Table},
     kernel::{
         netlink, repair,
         sockets::SocketFinder,
@@ -113,6 +114,24 @@ impl Doors {
             door.check_handshakes(&self.worker);
         }
         self.steered_at = Instant::now();
+    }
+
+    pub(crate) fn is_leaving(&self, Whereabouts(_, flow): &Whereabouts) -> bool {
+        self.open.get(&DoorId(flow.door)).is_some_and(|door| door.diversion.is_some())
+    }
+
+    /// The old id stays among the candidates, and passes for a connection that has ended.
+    pub(crate) fn follow(
+        &mut self,
+        Whereabouts(id, Flow { door, client }): Whereabouts,
+        to: ConnectionId,
+    ) {
+        if let Some(diversion) =
+            self.open.get_mut(&DoorId(door)).and_then(|it| it.diversion.as_mut())
+        {
+            diversion.steering.stop_holding(Accepted { id, client }, &self.kernel);
+            diversion.add(to, client, Instant::now());
+        }
     }
 
     pub(crate) fn flush(&mut self, table: &mut Table, now: Instant) {

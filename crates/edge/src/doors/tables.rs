@@ -11,7 +11,6 @@ use decant_core::ids::ConnectionId;
 use crate::{
     Partitions,
     connection::{Dormant, Movability, Table},
-    partition_of,
 };
 
 /// What concerns no single connection is done by the first partition's table, to which this dereferences.
@@ -48,28 +47,23 @@ impl Tables<'_> {
     }
 
     pub(super) fn movability(&mut self, id: ConnectionId, is_overdue: bool) -> Movability {
-        self.partition(partition_of(id)).movability(id, is_overdue)
+        self.partition(id.partition()).movability(id, is_overdue)
     }
 
     pub(super) fn tag(&mut self, id: ConnectionId) -> Option<u32> {
-        self.partition(partition_of(id)).tag(id)
+        self.partition(id.partition()).tag(id)
     }
 
     pub(super) fn still(&mut self, id: ConnectionId) {
-        self.partition(partition_of(id)).still(id);
+        self.partition(id.partition()).still(id);
     }
 
-    /// If the connection is lost, the first partition reports that, since it must follow the report of the batch.
     pub(super) fn freeze(&mut self, id: ConnectionId) -> Option<Bytes> {
-        let table = self.partition(partition_of(id));
-        let (before, image) = (table.events.len(), table.freeze(id));
-        let lost = table.events.split_off(before);
-        self.events.extend(lost);
-        image
+        self.partition(id.partition()).freeze(id)
     }
 
     pub(super) fn thaw(&mut self, id: ConnectionId, image: Option<Bytes>) {
-        self.partition(partition_of(id)).thaw(id, image);
+        self.partition(id.partition()).thaw(id, image);
     }
 
     /// Gives each an id in the partition that its tag selects, and keeps their order.
@@ -86,15 +80,15 @@ impl Tables<'_> {
     }
 
     pub(super) fn wake(&mut self, mut batch: Vec<(ConnectionId, Dormant)>) {
-        batch.sort_by_key(|(id, _)| partition_of(*id));
-        batch.into_iter().for_each(|(id, one)| self.partition(partition_of(id)).wake(id, one));
+        batch.sort_by_key(|(id, _)| id.partition());
+        batch.into_iter().for_each(|(id, one)| self.partition(id.partition()).wake(id, one));
     }
 
     pub(super) fn free_reserved(&mut self, id: ConnectionId) {
-        self.partition(partition_of(id)).free_reserved(id);
+        self.partition(id.partition()).free_reserved(id);
     }
 
     pub(super) fn abandon(&mut self, id: ConnectionId) {
-        self.partition(partition_of(id)).abandon(id);
+        self.partition(id.partition()).abandon(id);
     }
 }

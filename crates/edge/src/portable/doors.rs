@@ -3,9 +3,10 @@
 use std::{io, ops::Range, time::Instant};
 
 use decant_core::api::door::{DoorAction, Ownership};
+use decant_core::ids::ConnectionId;
 use mio::Token;
 
-use crate::{DoorConfig, DoorsUnavailable, Partitions, connection::Table};
+use crate::{DoorConfig, DoorsUnavailable, Partitions, Whereabouts, connection::Table};
 
 pub(crate) enum Doors {}
 
@@ -22,6 +23,12 @@ impl Doors {
     pub(crate) fn note(&mut self, _: Token) {}
 
     pub(crate) fn poll(&mut self, _: &mut Table, _: &mut dyn Partitions) {}
+
+    pub(crate) fn is_leaving(&self, _: &Whereabouts) -> bool {
+        false
+    }
+
+    pub(crate) fn follow(&mut self, _: Whereabouts, _: ConnectionId) {}
 
     pub(crate) fn flush(&mut self, _: &mut Table, _: Instant) {}
 

@@ -138,6 +138,10 @@ fn run(
                 target.lock().unwrap().as_ref().unwrap().send(Some(Box::new(inject)));
                 continue;
             }
+            // These are for a gateway.
+            if matches!(event, EdgeEvent::Picked(_) | EdgeEvent::Woken(_)) {
+                continue;
+            }
             if let EdgeEvent::Message { connection, tag, kind, ref payload } = event {
                 // A call's response is left to its test.
                 if kind != Kind::Http {

@@ -1,12 +1,13 @@
-//! How commands reach a partition, and how its thread learns of them.
+//! How commands reach a partition, and how a thread learns of them.
 
 use std::sync::Arc;
 
 use decant_core::api::beat::Beat;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use super::{EdgeCommand, spread::Spread};
 use crate::inbox::Queue;
+use crate::tuning::clients::{DELIVERIES_WORTH_A_THREAD, UNDELIVERED_BYTES, UNDELIVERED_WAIT};
 
 pub(crate) type Commands = Arc<Mailboxes>;
 
@@ -20,18 +21,24 @@ pub(super) enum Call {
 }
 
 pub(crate) struct Mailboxes {
-    /// Commands travel in small lists, each of which is freed once it is carried out. One list for all would
-    /// keep the room of its longest burst.
-    of_partitions: Vec<Mutex<Vec<Vec<EdgeCommand>>>>,
+    /// Each with the news that it was emptied.
+    of_partitions: Vec<(Mutex<Mailbox>, Condvar)>,
     of_threads: Vec<Queue<Call>>,
     pub(super) spread: Spread,
     pub(super) beat: Mutex<Beat>,
 }
 
+#[derive(Default)]
+struct Mailbox {
+    commands: Vec<EdgeCommand>,
+    /// The memory of the deliveries among them.
+    weight: usize,
+}
+
 impl Mailboxes {
     pub(super) fn new(of_threads: Vec<Queue<Call>>, least_threads: usize, beat: Beat) -> Self {
         Self {
-            of_partitions: of_threads.iter().map(|_| Mutex::default()).collect(),
+            of_partitions: of_threads.iter().map(|_| Default::default()).collect(),
             spread: Spread::new(least_threads, of_threads.len()),
             of_threads,
             beat: Mutex::new(beat),
@@ -47,25 +54,40 @@ impl Mailboxes {
     }
 
     pub(super) fn post(&self, partition: usize, command: EdgeCommand) {
-        self.leave(partition, [vec![command]]);
-        self.call_attendant(partition);
+        self.leave(partition, command, 0);
+        self.call(partition, 0);
     }
 
-    /// Adds commands, and calls nobody.
-    pub(super) fn leave(
-        &self,
-        partition: usize,
-        bundles: impl IntoIterator<Item = Vec<EdgeCommand>>,
-    ) {
-        self.of_partitions[partition].lock().extend(bundles);
+    /// Adds a command whose deliveries have this `weight`, and calls nobody.
+    ///
+    /// A delivery earns its link new credit once the loop has left it here. So the loop waits for a partition that
+    /// is far behind, or a fast link would fill the node.
+    pub(super) fn leave(&self, partition: usize, command: EdgeCommand, weight: usize) {
+        let (mailbox, emptied) = &self.of_partitions[partition];
+        let mut mailbox = mailbox.lock();
+        if weight > 0 && mailbox.weight > UNDELIVERED_BYTES {
+            self.call_own_thread(partition);
+            emptied.wait_for(&mut mailbox, UNDELIVERED_WAIT);
+        }
+        mailbox.commands.push(command);
+        mailbox.weight += weight;
     }
 
-    pub(super) fn take(&self, partition: usize) -> Vec<Vec<EdgeCommand>> {
-        std::mem::take(&mut *self.of_partitions[partition].lock())
+    pub(super) fn take(&self, partition: usize) -> Vec<EdgeCommand> {
+        let (mailbox, emptied) = &self.of_partitions[partition];
+        let commands = std::mem::take(&mut *mailbox.lock()).commands;
+        emptied.notify_one();
+        commands
     }
 
-    pub(super) fn call_attendant(&self, partition: usize) {
-        self.of_threads[self.spread.attendant(partition)].post(Call::Serve(partition));
+    /// Has a thread serve a partition that has got so many `deliveries`.
+    pub(super) fn call(&self, partition: usize, deliveries: usize) {
+        match deliveries {
+            ..DELIVERIES_WORTH_A_THREAD => {
+                self.of_threads[self.spread.attendant(partition)].post(Call::Serve(partition))
+            }
+            _ => self.call_own_thread(partition),
+        }
     }
 
     pub(super) fn call_own_thread(&self, partition: usize) {
@@ -74,9 +96,5 @@ impl Mailboxes {
 
     pub(super) fn call_all(&self, call: Call) {
         self.of_threads.iter().for_each(|queue| queue.post(call));
-    }
-
-    pub(super) fn stop(&self) {
-        self.call_all(Call::Stop);
     }
 }

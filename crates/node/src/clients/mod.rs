@@ -5,16 +5,13 @@
 //!
 //! The connections are divided by their subjects, with about one `partition` for each core. Each partition has a `thread`,
 //! but any thread may serve any partition, and while there is little to do the first serves all (`spread`). The loop
-//! and a partition trade batches through two queues, each of which keeps its order. On a busy node the gateway's
-//! `assistant` stands between them.
+//! and a partition trade batches through two queues, each of which keeps its order.
 
-mod assistant;
 mod calls;
 mod held;
 mod logins;
 mod mailboxes;
 mod meters;
-mod outboxes;
 mod partition;
 mod pulse;
 mod reading;
@@ -23,25 +20,21 @@ mod thread;
 mod translator;
 
 use std::{
-    sync::Arc,
     thread::JoinHandle,
     time::{Duration, Instant},
 };
 
 use decant_core::{
-    Node,
     api::{
         beat::Beat,
-        client::ClientAction,
         door::{DoorAction, Ownership},
         trust::Trust,
     },
-    ids::ConnectionId,
+    driver::Instructions,
 };
 use decant_credentials::Keys;
 use decant_edge::Certificate;
 
-use self::{assistant::Line, outboxes::Outboxes, pulse::Pulse, translator::Admitted};
 pub(crate) use self::{
     logins::{Fetched, Logins},
     mailboxes::Commands,
@@ -49,20 +42,17 @@ pub(crate) use self::{
     thread::{ClientThreads, SOCKET_TOKENS},
     translator::Translator,
 };
+use self::{mailboxes::Call, pulse::Pulse, translator::Admitted};
+use crate::tuning::clients::THREADS_OF_A_BUSY_NODE;
 
 pub(crate) enum EdgeCommand {
-    Client(ConnectionId, ClientAction),
+    Instruct(Instructions),
     Door(Ownership, DoorAction),
-    /// The loop has handled all that came of this connection's full read, and has paused it if need be.
-    ReadOn(ConnectionId),
-    /// The loop had asked for so many of the doors' actions before the commands that follow.
-    After(u64),
     /// The first partition passes a connection on.
     Admitted(Box<Admitted>),
     RefuseClients,
     CloseEntrance(Option<Duration>),
     OpenEntrance,
-    HoldLargeMessages(bool),
     /// The door's certificate was replaced.
     Certificate(Certificate),
     /// The cluster's own keys for tokens were read again, with the rest of its credentials.
@@ -72,9 +62,9 @@ pub(crate) enum EdgeCommand {
 
 /// The event loop's handle on the threads. Dropping it closes every connection.
 pub(crate) struct Clients {
-    outboxes: Outboxes,
     commands: Commands,
-    line: Arc<Line>,
+    /// For each partition that has got commands in this pass, how many deliveries those have.
+    uncalled: Vec<Option<usize>>,
     pulse: Pulse,
     /// What the threads were last told.
     beat: Beat,
@@ -82,44 +72,39 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    /// Begins a pass of the event loop, before that looks into its inbox.
-    pub(crate) fn begin_pass(&self) {
-        if self.are_busy() {
-            self.line.prepare();
-        }
-    }
-
     /// Whether the loop should leave to other threads all that it can.
     pub(crate) fn are_busy(&self) -> bool {
-        self.commands.spread.is_worth_an_assistant()
+        self.commands.spread.threads() >= THREADS_OF_A_BUSY_NODE
     }
 
+    pub(crate) fn instruct(&mut self, partition: usize, instructions: Instructions) {
+        *self.uncalled[partition].get_or_insert(0) += instructions.deliveries;
+        let weight = instructions.weight;
+        self.commands.leave(partition, EdgeCommand::Instruct(instructions), weight);
+    }
+
+    /// For the first partition, which has the listeners and the doors.
     pub(crate) fn command(&mut self, command: EdgeCommand) {
-        self.outboxes.push(command);
+        self.uncalled[0].get_or_insert(0);
+        self.commands.leave(0, command, 0);
     }
 
-    /// Sends the commands so far, and then lends the node's gateway if the clients are busy.
-    pub(crate) fn flush(&mut self, node: &mut Node, now: Instant) {
-        if std::mem::replace(&mut self.beat, node.beat()) != self.beat {
-            *self.commands.beat.lock() = self.beat;
+    /// Ends a pass of the loop, and wakes the threads that have got commands.
+    pub(crate) fn flush(&mut self, beat: Beat, now: Instant) {
+        if std::mem::replace(&mut self.beat, beat) != beat {
+            *self.commands.beat.lock() = beat;
         }
         self.pulse.beat(now);
-        self.outboxes.leave();
-        let is_lent = self.are_busy() && node.lend_gateway();
-        if !is_lent {
-            node.recall_gateway();
+        for (partition, deliveries) in self.uncalled.iter_mut().enumerate() {
+            deliveries.take().into_iter().for_each(|count| self.commands.call(partition, count));
         }
-        self.line.settle(is_lent);
-        self.outboxes.call();
     }
 }
 
 impl Drop for Clients {
     fn drop(&mut self) {
-        self.outboxes.leave();
-        self.outboxes.call();
-        self.line.stop();
-        self.commands.stop();
+        self.flush(self.beat, Instant::now());
+        self.commands.call_all(Call::Stop);
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }

@@ -1,75 +1,71 @@
-//! One partition's connections, and the order between their commands and the doors'.
+//! One partition: its sockets, and the gateway that speaks for them.
 //!
-//! The protocol counts on one order for all that concerns a moving connection. But the doors are in the first
-//! partition, and the connection may be in another, with another thread. Three rules keep that order:
+//! The doors are in the first partition, and lock another to move one of its sockets. Two rules give the order that
+//! [the protocol](decant_core::api::door) counts on:
 //!
-//! 1. A partition's events are posted before its lock is given up. So its frames come before a door's `Picked`.
-//! 2. A partition that is lent to the doors first carries out its commands. So `Freeze` finds all that was sent.
-//! 3. A command for a moving connection waits for the doors' actions before it, such as `Wake` or `Thaw`.
+//! 1. A partition carries out its commands whenever it is locked, and before each action of a door that has it.
+//! 2. A partition's reports are posted before its lock is given up.
 
 use std::{
-    io, mem,
+    io, iter, mem,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 use decant_core::{
-    api::{client::ClientAction, door::DoorAction},
-    driver::Event,
-    ids::ConnectionId,
+    api::{door::DoorAction, tuning::mail::PREFETCHED_EVENTS},
+    driver::{Action, Event},
+    time::Now,
 };
-use decant_data::cache::prefetch_parts;
 use decant_edge::{Edge, Partitions};
 use mio::{Events, Poll};
 use parking_lot::{FairMutex, FairMutexGuard};
 
-use super::{Commands, EdgeCommand, Translator, assistant::Line, pulse::Pulse};
+use super::{Commands, EdgeCommand, Translator, pulse::Pulse, translator::Admitted};
+use crate::clock::Clock;
 use crate::inbox::{Gathered, Inbox, Input};
-use crate::tuning::{
-    clients::{BATCH_BYTES, UNTAKEN_BYTES},
-    event_loop::EVENTS_PER_LOOK,
-};
+use crate::tuning::clients::{BATCH_BYTES, UNTAKEN_BYTES};
 
 /// What the threads share. Whoever locks several partitions begins with the lowest.
 pub(super) struct Shared {
     pub(super) partitions: Vec<FairMutex<Partition>>,
     pub(super) commands: Commands,
     pub(super) inbox: Inbox,
-    pub(super) line: Arc<Line>,
+    pub(super) clock: Clock,
     /// The bytes that the loop has yet to take.
     pub(super) untaken: Arc<AtomicUsize>,
     pub(super) pulse: Pulse,
     pub(super) ack_delay: Duration,
-    /// How many of the doors' actions are done.
-    pub(super) door_actions: AtomicU64,
 }
 
 impl Shared {
     /// Whether the loop is near enough for sockets to be read.
     pub(super) fn has_room(&self) -> bool {
-        self.untaken.load(SeqCst) < UNTAKEN_BYTES
+        self.untaken.load(Relaxed) < UNTAKEN_BYTES
     }
 }
 
 pub(super) struct Partition {
     pub(super) number: usize,
     pub(super) translator: Translator,
+    protocol: decant_core::Partition,
     /// It has the partition's sockets. Those of the first are with its thread.
     pub(super) poll: Option<Poll>,
-    /// How many of the doors' actions came before the commands that it is reading.
-    after: u64,
-    /// The commands that wait by the third rule, in order, each with that count.
-    waiting: Vec<(u64, ConnectionId, ClientAction)>,
+    /// When this pass began.
+    now: Now,
+    /// What waits to be handled together, so that its memory can be fetched together.
+    events: Vec<Event>,
+    actions: Vec<Action>,
 }
 
 /// What a thread has for the loop.
 #[derive(Default)]
 pub(super) struct Harvest {
-    pub(super) events: Vec<Event>,
-    held_back: Vec<ConnectionId>,
+    events: Vec<Event>,
+    /// What was read for those events.
     bytes: usize,
     /// Whether a door is leaving, whose packets all pass through this thread.
     pub(super) steers_packets: bool,
@@ -78,20 +74,22 @@ pub(super) struct Harvest {
 impl Harvest {
     pub(super) fn post(&mut self, shared: &Shared) {
         let bytes = mem::take(&mut self.bytes);
-        if !self.events.is_empty() || !self.held_back.is_empty() {
-            // The next pass likely has as many, unless these are a burst.
-            let next = Vec::with_capacity(self.events.len().min(EVENTS_PER_LOOK));
-            let events = mem::replace(&mut self.events, next);
-            let mut gathered = Gathered::new(events, bytes, shared.untaken.clone());
-            gathered.held_back = mem::take(&mut self.held_back);
-            shared.line.post(gathered);
+        if !self.events.is_empty() {
+            let gathered =
+                Gathered::new(mem::take(&mut self.events), bytes, shared.untaken.clone());
+            shared.inbox.post(Input::Clients(gathered));
         }
     }
 }
 
 impl Partition {
-    pub(super) fn new(number: usize, translator: Translator, poll: Option<Poll>) -> Self {
-        Self { number, translator, poll, after: 0, waiting: Vec::new() }
+    pub(super) fn new(
+        number: usize,
+        (translator, protocol): (Translator, decant_core::Partition),
+        poll: Option<Poll>,
+        now: Now,
+    ) -> Self {
+        Self { number, translator, protocol, poll, now, events: Vec::new(), actions: Vec::new() }
     }
 
     /// Notes the sockets that are ready, and returns how many they are.
@@ -102,62 +100,58 @@ impl Partition {
         Ok(ready.iter().map(|event| self.translator.edge.note(event)).count())
     }
 
-    /// Carries out its commands, and reports what needs no reading.
+    /// Carries out its commands, and handles what needs no reading.
     pub(super) fn catch_up(&mut self, shared: &Shared, harvest: &mut Harvest) {
         let now = Instant::now();
+        self.now = shared.clock.read();
         self.translator.acks_by = now + shared.ack_delay;
         self.translator.is_loop_stuck = shared.pulse.has_stopped(now);
         self.translator.least_wait =
             shared.pulse.least_wait().max(shared.commands.beat.lock().is_starved.into());
-        for (after, connection, action) in mem::take(&mut self.waiting) {
-            self.act(shared, after, connection, action);
-        }
         let others = &mut Lender { shared, lent: None };
-        for bundle in shared.commands.take(self.number) {
-            for command in &bundle {
-                if let EdgeCommand::Client(connection, _) = command {
-                    self.translator.edge.prefetch_connection(*connection);
-                    // Its frame was made on another core.
-                    prefetch_parts(command, 1);
-                }
-            }
-            bundle.into_iter().for_each(|command| self.carry_out(command, others, harvest));
+        self.settle(others, harvest);
+        for command in shared.commands.take(self.number) {
+            self.carry_out(command, others, harvest);
+            self.settle(others, harvest);
         }
         self.translator.edge.poll_doors(others);
-        while self.translator.edge.has_events() {
-            self.translator.poll(others, |event| harvest.events.push(event));
+        self.take_edges_events(harvest);
+    }
+
+    /// Leaves nothing half done for the next command, or for a door.
+    fn settle(&mut self, others: &mut Lender, harvest: &mut Harvest) {
+        self.take_edges_events(harvest);
+        for admitted in mem::take(&mut self.translator.admitted) {
+            self.pass_on(admitted, others);
         }
     }
 
-    fn act(&mut self, shared: &Shared, after: u64, connection: ConnectionId, action: ClientAction) {
-        if self.translator.edge.is_moving(connection)
-            && (after > shared.door_actions.load(SeqCst)
-                || self.waiting.iter().any(|(_, other, _)| *other == connection))
-        {
-            self.waiting.push((after, connection, action));
-        } else {
-            self.translator.act(connection, action);
+    /// Sends a connection that has logged in to its subject's partition.
+    fn pass_on(&mut self, admitted: Admitted, others: &mut Lender) {
+        let partition = admitted.partition;
+        // A door that is leaving knows its connections by their ids, and must learn the new one before its next pick.
+        let Some(leaving) = self.translator.edge.at_leaving_door(&admitted.connection) else {
+            return others.shared.commands.post(partition, EdgeCommand::Admitted(admitted.into()));
+        };
+        let Partition { translator, events, .. } = others.partition(partition);
+        if let Some(id) = translator.take_over(admitted, |event| events.push(event)) {
+            self.translator.edge.follow(leaving, id);
         }
     }
 
     fn carry_out(&mut self, command: EdgeCommand, others: &mut Lender, harvest: &mut Harvest) {
-        let (translator, shared) = (&mut self.translator, others.shared);
+        let (Self { translator, events, .. }, shared) = (self, others.shared);
         match command {
-            EdgeCommand::Client(connection, action) => {
-                self.act(shared, self.after, connection, action);
-            }
-            EdgeCommand::ReadOn(connection) => translator.edge.read_on(connection),
-            EdgeCommand::After(count) => self.after = count,
+            EdgeCommand::Instruct(instructions) => events.push(Event::Instructions(instructions)),
             EdgeCommand::Door(ownership, action) => {
                 use DoorAction::{Divert, Pick, Release, Thaw, Yield};
                 harvest.steers_packets |=
                     matches!(action, Divert | Pick(_) | Thaw | Release | Yield);
-                translator.act_on_door(others, ownership, action);
-                shared.door_actions.fetch_add(1, SeqCst);
                 others.catch_up();
+                translator.edge.act_with(others, ownership, action);
             }
             EdgeCommand::Admitted(admitted) => {
-                translator.take_over(*admitted, |event| harvest.events.push(event));
+                translator.take_over(*admitted, |event| events.push(event));
             }
             EdgeCommand::CloseEntrance(within) => translator.close_entrance(within),
             EdgeCommand::OpenEntrance => {
@@ -166,45 +160,120 @@ impl Partition {
                     .unwrap_or_else(|why| shared.inbox.post(Input::Failed(why)));
             }
             EdgeCommand::RefuseClients => translator.refuse_clients(),
-            EdgeCommand::HoldLargeMessages(holds) => translator.edge.hold_large_messages(holds),
             EdgeCommand::Certificate(certificate) => translator.edge.set_certificate(certificate),
             EdgeCommand::TokenKeys(keys) => translator.logins.set_trust(keys.0, keys.1),
             EdgeCommand::ProviderKeys(fetched) => translator.logins.take_keys(fetched),
         }
     }
 
+    /// Handles the events that wait, and all that the edge has without reading.
+    fn take_edges_events(&mut self, harvest: &mut Harvest) {
+        while !self.events.is_empty() || self.translator.edge.has_events() {
+            while self.translator.edge.has_events() {
+                self.translator.poll(|event| self.events.push(event));
+            }
+            self.handle_events(harvest);
+        }
+    }
+
     pub(super) fn read(&mut self, shared: &Shared, harvest: &mut Harvest) {
-        let size = |it: &Harvest| it.bytes + size_of_val(&it.events[..]);
-        let most = size(harvest) + BATCH_BYTES / shared.partitions.len();
-        let others = &mut Lender { shared, lent: None };
+        let most = harvest.bytes + BATCH_BYTES / shared.partitions.len();
         self.translator.prefetch_meters();
-        while let Some(bytes) = self.translator.poll(others, |event| harvest.events.push(event)) {
-            harvest.bytes += bytes;
-            if size(harvest) > most {
+        loop {
+            let before = self.events.len();
+            let Some(bytes) = self.translator.poll(|event| self.events.push(event)) else { break };
+            harvest.bytes += bytes + size_of_val(&self.events[before..]);
+            if self.events.len() >= PREFETCHED_EVENTS {
+                self.handle_events(harvest);
+            }
+            if harvest.bytes > most {
                 self.translator.edge.read_no_more();
             }
         }
-        self.translator.edge.hold_back_full_reads(&mut harvest.held_back);
-        // One message may have thousands of frames. A list for those of all partitions would double again and again.
-        if size(harvest) > most {
-            harvest.post(shared);
+    }
+
+    /// Ends the gateway's pass.
+    pub(super) fn report(&mut self, harvest: &mut Harvest) {
+        self.take_edges_events(harvest);
+        self.advance(harvest);
+    }
+
+    fn advance(&mut self, harvest: &mut Harvest) {
+        self.protocol.advance(self.now);
+        self.act(harvest);
+    }
+
+    fn handle_events(&mut self, harvest: &mut Harvest) {
+        let mut events = mem::take(&mut self.events);
+        let mut rest = events.drain(..);
+        while let Some(next) = rest.as_slice().chunks(PREFETCHED_EVENTS).next() {
+            self.protocol.prefetch(next);
+            for event in rest.by_ref().take(PREFETCHED_EVENTS) {
+                if event.is_for_a_partition() {
+                    self.protocol.handle(self.now, event);
+                } else {
+                    // The loop must know first what led to it.
+                    self.advance(harvest);
+                    harvest.events.push(event);
+                }
+            }
+            self.act(harvest);
+        }
+        drop(rest);
+        // One message may have had thousands of frames.
+        events.shrink_to(2 * PREFETCHED_EVENTS);
+        self.events = events;
+    }
+
+    fn act(&mut self, harvest: &mut Harvest) {
+        let Self { protocol, translator, actions, .. } = self;
+        loop {
+            actions.extend(iter::from_fn(|| protocol.poll_action()).take(PREFETCHED_EVENTS));
+            if actions.is_empty() {
+                return;
+            }
+            for action in &*actions {
+                if let Action::Client(connection, _) = action {
+                    translator.edge.prefetch_connection(*connection);
+                }
+            }
+            for action in actions.drain(..) {
+                match action {
+                    Action::Client(connection, action) => translator.act(connection, action),
+                    Action::HoldLargeMessages(holds) => translator.edge.hold_large_messages(holds),
+                    Action::Notice(notice) => translator.metrics.observe(&notice),
+                    Action::Report(reports) => harvest.events.push(Event::Reports(reports)),
+                    other => unreachable!("{other:?} is the control loop's"),
+                }
+            }
+        }
+    }
+
+    /// How long it can wait for its next pass.
+    pub(super) fn timeout(&self, now: Instant) -> Duration {
+        match self.protocol.has_work() || !self.translator.admitted.is_empty() {
+            true => Duration::ZERO,
+            false => self.translator.timeout(now),
         }
     }
 }
 
-/// Lends the first partition's translator those of the others.
-pub(super) trait Others: Partitions {
-    /// Also returns where that partition's events go.
-    fn translator(&mut self, partition: usize) -> (&mut Translator, &mut Vec<Event>);
-}
-
-/// Has one partition at a time, so that the rest go on.
+/// Lends the first partition the others. It has one at a time, so that the rest go on.
 struct Lender<'a> {
     shared: &'a Shared,
     lent: Option<(FairMutexGuard<'a, Partition>, Harvest)>,
 }
 
 impl Lender<'_> {
+    fn partition(&mut self, number: usize) -> &mut Partition {
+        if self.lent.as_ref().is_none_or(|(partition, _)| partition.number != number) {
+            self.give_back();
+            self.lent = Some((self.shared.partitions[number].lock(), Harvest::default()));
+            self.catch_up();
+        }
+        &mut self.lent.as_mut().expect("it was just locked").0
+    }
+
     fn catch_up(&mut self) {
         self.lent
             .iter_mut()
@@ -212,29 +281,18 @@ impl Lender<'_> {
     }
 
     fn give_back(&mut self) {
-        let Some((partition, mut harvest)) = self.lent.take() else { return };
+        let Some((mut partition, mut harvest)) = self.lent.take() else { return };
+        partition.report(&mut harvest);
         harvest.post(self.shared);
         let number = partition.number;
         drop(partition);
-        self.shared.commands.call_attendant(number);
-    }
-}
-
-impl Others for Lender<'_> {
-    fn translator(&mut self, number: usize) -> (&mut Translator, &mut Vec<Event>) {
-        if self.lent.as_ref().is_none_or(|(partition, _)| partition.number != number) {
-            self.give_back();
-            self.lent = Some((self.shared.partitions[number].lock(), Harvest::default()));
-            self.catch_up();
-        }
-        let (partition, harvest) = self.lent.as_mut().expect("it was just locked");
-        (&mut partition.translator, &mut harvest.events)
+        self.shared.commands.call(number, 0);
     }
 }
 
 impl Partitions for Lender<'_> {
     fn lend(&mut self, number: usize) -> &mut Edge {
-        &mut self.translator(number).0.edge
+        &mut self.partition(number).translator.edge
     }
 }
 

@@ -10,9 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::tuning::clients::{
-    BUSY_THREAD, COUNTED_FOR, MOST_PARTITIONS, SHORT_PASS, THREADS_WORTH_AN_ASSISTANT,
-};
+use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR, MOST_PARTITIONS, SHORT_PASS};
 
 /// A power of two, and no more than there are cores: further threads would only take the loop's and the
 /// workers' shares of those. Of two cores, one is the loop's.
@@ -55,10 +53,6 @@ impl Spread {
 
     pub(super) fn threads(&self) -> usize {
         self.threads.load(Relaxed)
-    }
-
-    pub(super) fn is_worth_an_assistant(&self) -> bool {
-        self.threads() >= THREADS_WORTH_AN_ASSISTANT
     }
 
     /// The thread that watches this partition's sockets and deadlines.

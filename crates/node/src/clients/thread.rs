@@ -9,24 +9,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::{Assistant, api::beat::Beat};
+use decant_core::{Node, api::beat::Beat};
 use mio::{Events, Poll, Registry, Token};
 use parking_lot::{FairMutex, FairMutexGuard};
 use smallvec::SmallVec;
 
 use super::{
     Clients, Commands, Translator,
-    assistant::Line,
     mailboxes::{Call, Mailboxes},
-    outboxes::Outboxes,
     partition::{Harvest, Partition, Shared},
     pulse::Pulse,
     reading::Reading,
     spread::partitions_for,
 };
-use crate::tuning::clients::{
-    LONGEST_SLEEP, MOST_PARTITIONS, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_WAIT,
-};
+use crate::tuning::clients::{LONGEST_SLEEP, MOST_PARTITIONS, UNTAKEN_WAIT};
 use crate::tuning::{clients::BROADCAST_TIME, event_loop::EVENTS_PER_LOOK};
 use crate::{
     clock::Clock,
@@ -70,37 +66,32 @@ impl ClientThreads {
     pub(crate) fn spawn(
         self,
         config: &Config,
-        (first, assistant): (Translator, Assistant),
+        (first, node): (Translator, &mut Node),
         clock: Clock,
         inbox: Inbox,
     ) -> io::Result<Clients> {
         let Self { sleepers, commands } = self;
-        let mut partitions = vec![Partition::new(0, first, None)];
+        let mut partitions =
+            vec![Partition::new(0, (first, node.add_partition()), None, clock.read())];
         for number in 1..sleepers.len() {
             let poll = Poll::new()?;
             let translator = partitions[0].translator.add_partition(poll.registry())?;
-            partitions.push(Partition::new(number, translator, Some(poll)));
+            let parts = (translator, node.add_partition());
+            partitions.push(Partition::new(number, parts, Some(poll), clock.read()));
         }
         let pulse = Pulse::new(config.settings().failure_timeout);
-        let line = Arc::new(Line::new(assistant, inbox.clone()));
         let shared = Arc::new(Shared {
-            line: line.clone(),
             partitions: partitions.into_iter().map(FairMutex::new).collect(),
             commands: commands.clone(),
             inbox: inbox.clone(),
             untaken: Arc::default(),
             pulse: pulse.clone(),
             ack_delay: config.protocol.ack_delay(),
-            door_actions: 0.into(),
+            clock,
         });
-        let outboxes = Outboxes::new(commands.clone());
+        let uncalled = vec![None; sleepers.len()];
         let beat: Beat = *commands.beat.lock();
-        let mut clients = Clients { outboxes, line, commands, pulse, beat, threads: Vec::new() };
-        if sleepers.len() >= THREADS_WORTH_AN_ASSISTANT {
-            let (line, commands) = (clients.line.clone(), clients.commands.clone());
-            let run = move || drop_capabilities().map(|()| line.run(commands, clock));
-            clients.threads.push(spawn("gateway".into(), inbox.clone(), run)?);
-        }
+        let mut clients = Clients { commands, uncalled, pulse, beat, threads: Vec::new() };
         for (number, sleeper) in sleepers.into_iter().enumerate() {
             let mut thread = Thread {
                 number,
@@ -182,7 +173,8 @@ impl Thread {
                     Call::Stop => stops = true,
                 }
             }
-            let may_read = shared.has_room();
+            // Clients get no sign of life while the loop is stuck. So they ask the cluster, and leave if it has given the node up.
+            let may_read = shared.has_room() && !shared.pulse.has_stopped(now);
             let end = self.serve(shared, may_read, now, &mut stopwatch);
             let cpu = stopwatch.take_cpu_time().unwrap_or_default();
             if stops {
@@ -242,17 +234,18 @@ impl Thread {
                 partition.read(shared, &mut self.harvest);
             }
         }
+        partitions.iter_mut().for_each(|partition| partition.report(&mut self.harvest));
         self.harvest.post(shared);
         let (now, mut has_audience) = (stopwatch.lap("read"), false);
         for mut partition in partitions {
             partition.translator.flush(now);
-            let (number, timeout) = (partition.number, partition.translator.timeout(now));
+            let (number, timeout) = (partition.number, partition.timeout(now));
             let is_broadcasting = partition.translator.edge.has_audience();
             drop(partition);
             if self.duties[number].attends {
                 self.duties[number].serve_at = Some(now + timeout);
             } else {
-                shared.commands.call_attendant(number);
+                shared.commands.call(number, 0);
             }
             if is_broadcasting && number == self.number {
                 has_audience = true;

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use decant_core::{
-    Node,
+    Node, Partition,
     api::{
         client::{ClientAction, ClientEvent, Grant},
         config::{Config, Identity},
@@ -35,6 +35,7 @@ const MOST_ACTIONS_IN_A_STEP: usize = 1_000_000;
 
 struct Machine {
     node: Node,
+    partition: Partition,
     inbox: Vec<Event>,
     disk: BTreeMap<(SegmentId, Index), Bytes>,
 }
@@ -75,13 +76,16 @@ impl World {
             let identity: Identity = serde_json::from_value(identity).unwrap();
             let (game, empty) = (Arc::new(Counters), Inventory::default());
             let seed = seed * NODES + number;
-            let node = Node::new(Config::default(), identity, game, empty, seed, world.now());
+            let mut node = Node::new(Config::default(), identity, game, empty, seed, world.now());
             let first = [
                 DirectoryEvent::Snapshot(Position::default(), Vec::new()),
                 DirectoryEvent::Reachable(true),
             ];
             let inbox = first.map(Event::Directory).into();
-            world.machines.insert(NodeId(number), Machine { node, inbox, disk: BTreeMap::new() });
+            world.machines.insert(
+                NodeId(number),
+                Machine { partition: node.add_partition(), node, inbox, disk: BTreeMap::new() },
+            );
         }
         world
     }
@@ -158,13 +162,18 @@ impl World {
 
     fn step(&mut self, id: NodeId) -> Vec<Action> {
         let now = self.now();
-        let Some(Machine { node, inbox, .. }) = self.machines.get_mut(&id) else {
+        let Some(Machine { node, partition, inbox, .. }) = self.machines.get_mut(&id) else {
             return Vec::new();
         };
-        mem::take(inbox).into_iter().for_each(|event| node.handle(now, event));
+        mem::take(inbox).into_iter().for_each(|event| match event.is_for_a_partition() {
+            true => partition.handle(now, event),
+            false => node.handle(now, event),
+        });
+        partition.advance(now);
         let mut turns = 0..1000;
         node.advance(now, &mut || turns.next().is_some());
-        let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
+        let actions: Vec<_> =
+            std::iter::from_fn(|| partition.poll_action().or_else(|| node.poll_action())).collect();
         assert!(actions.len() < MOST_ACTIONS_IN_A_STEP, "a storm of actions");
         actions
     }
@@ -192,6 +201,8 @@ impl World {
             Action::Client(_, ClientAction::Send(DoorFrame::Deliver { .. })) => {
                 (self.answers, self.last_answer_ms) = (self.answers + 1, self.now_ms);
             }
+            Action::Instruct(_, it) => self.post(id, Event::Instructions(it)),
+            Action::Report(reports) => self.post(id, Event::Reports(reports)),
             Action::CloseEntrance(_) => self.post(id, Event::EntranceClosed),
             Action::Notice(Notice::Pause(_)) => self.moves += 1,
             Action::Restart { .. } | Action::Exit => drop(self.machines.remove(&id)),

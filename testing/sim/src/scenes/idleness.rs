@@ -39,7 +39,12 @@ impl World {
 
 #[test]
 fn idle_sessions_cost_no_visit_and_one_digest_for_each_pair_of_nodes_in_a_round() {
-    tell_with(with_many_actors, |world| {
+    // Each partition sends its own.
+    let with_one_partition = |plan: &mut Plan| {
+        with_many_actors(plan);
+        plan.partitions = 1;
+    };
+    tell_with(with_one_partition, |world| {
         for actor in 0..ACTORS {
             world.place(actor, actor as usize % 5)?;
         }

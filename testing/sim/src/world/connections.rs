@@ -41,6 +41,8 @@ pub(super) struct Flow {
     /// Whether the player still has it.
     used: bool,
     greeted: bool,
+    /// That of its subject, once it has said hello.
+    lot: u8,
     /// How many messages its player has written.
     messages: u64,
     /// Whether its hello named a session.
@@ -101,6 +103,14 @@ pub(super) struct Socket {
     watched: bool,
 }
 
+fn id_of(index: usize, partition: usize) -> ConnectionId {
+    ConnectionId((index as u64) << u32::BITS | (partition as u64) << ConnectionId::PLACE_BITS)
+}
+
+fn index_of(id: ConnectionId) -> usize {
+    (id.0 >> u32::BITS) as usize
+}
+
 impl World {
     /// The channels that wait for this one to give credit back.
     pub(crate) fn waiting_for_credit_of(&self, flow: FlowId, channel: Channel) -> Vec<Channel> {
@@ -113,11 +123,11 @@ impl World {
     }
 
     pub(super) fn socket(&mut self, id: ConnectionId) -> &mut Socket {
-        &mut self.sockets[id.0 as usize]
+        &mut self.sockets[index_of(id)]
     }
 
     pub(super) fn add_socket(&mut self, flow: FlowId, host: Host, stage: Stage) -> ConnectionId {
-        let id = ConnectionId(self.sockets.len() as u64);
+        let id = id_of(self.sockets.len(), self.partition_for(host, self.flows[flow].lot));
         self.sockets.push(Socket { flow, host, stage, paused: false, watched: false });
         self.flows[flow].sockets.push(id);
         id
@@ -125,7 +135,7 @@ impl World {
 
     /// The flow's sockets that still exist.
     pub(super) fn sockets_of(&self, flow: FlowId) -> impl Iterator<Item = (ConnectionId, &Socket)> {
-        let all = self.flows[flow].sockets.iter().map(|&id| (id, &self.sockets[id.0 as usize]));
+        let all = self.flows[flow].sockets.iter().map(|&id| (id, &self.sockets[index_of(id)]));
         all.filter(|(_, socket)| socket.stage != Stage::Gone)
     }
 
@@ -158,6 +168,7 @@ impl World {
             sockets: Vec::new(),
             used: true,
             greeted: false,
+            lot: 0,
             messages: 0,
             resumes: false,
             congested: false,
@@ -264,7 +275,7 @@ impl World {
         Ok(())
     }
 
-    fn read(&mut self, id: ConnectionId) {
+    fn read(&mut self, mut id: ConnectionId) {
         let Socket { flow, host, paused, .. } = *self.socket(id);
         // A driver that doesn't read still notices that the socket is closed.
         if paused && self.flows[flow].up.back() != Some(&None) {
@@ -281,6 +292,13 @@ impl World {
                     (self.flows[flow].greeted, self.flows[flow].resumes) =
                         (true, session.is_some());
                     let grant = Grant::unrestricted(token);
+                    // It goes on in its subject's partition, under a new id.
+                    self.flows[flow].lot = grant.payer().subject.lot();
+                    let passed =
+                        id_of(index_of(id), self.partition_for(host, self.flows[flow].lot));
+                    let sockets = self.flows[flow].sockets.iter_mut();
+                    sockets.filter(|it| **it == id).for_each(|it| *it = passed);
+                    id = passed;
                     ClientEvent::Opened {
                         clock,
                         grant,
@@ -319,6 +337,7 @@ impl World {
             return Ok(());
         }
         *self.socket(id) = Socket { flow, host, stage: Stage::Live, paused: false, watched: false };
+        self.post(host, Event::Client(id, ClientEvent::Woken));
         self.agenda.after(0, Happening::Upstream(flow));
         Ok(())
     }
@@ -359,7 +378,7 @@ impl World {
                 self.socket(id).paused = false;
                 self.agenda.after(0, Happening::Upstream(flow));
             }
-            ClientAction::Meter(_) | ClientAction::ChangePayer(_) => {}
+            ClientAction::Meter(_) | ClientAction::Unmeter | ClientAction::ChangePayer(_) => {}
             ClientAction::SetAside(_) => {}
             ClientAction::Watch(known) => {
                 self.socket(id).watched = true;
@@ -460,7 +479,7 @@ impl World {
     }
 
     pub(super) fn drop_connections(&mut self, host: Host, death: Death) {
-        for id in (0..self.sockets.len() as u64).map(ConnectionId) {
+        for id in (0..self.sockets.len()).map(|index| id_of(index, 0)) {
             let socket = self.socket(id);
             if socket.host != host {
                 continue;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use decant_core::api::client::ClientEvent;
 use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use decant_core::driver::Event;
 use decant_core::ids::{ConnectionId, NodeId};
@@ -258,12 +259,17 @@ impl World {
             }
             DoorAction::Pick(_) => {
                 let batch = live[..self.rng.usize(..=2).min(live.len())].to_vec();
-                batch.iter().for_each(|&id| self.socket(id).stage = Stage::Held);
+                for &id in &batch {
+                    self.socket(id).stage = Stage::Held;
+                    self.post(host, Event::Client(id, ClientEvent::Picked));
+                    self.serve_partition(host, id.partition())?;
+                }
                 let (connections, left) = (batch.clone(), live.len() - batch.len());
                 (Some(DoorEvent::Picked { connections, left }), batch)
             }
             DoorAction::Freeze(most) => {
                 let mut batch = self.take_batch(key);
+                batch.iter().try_for_each(|id| self.serve_partition(host, id.partition()))?;
                 batch.drain(most.min(batch.len())..).try_for_each(|id| self.revive(id))?;
                 (Some(DoorEvent::Frozen(batch.iter().map(|&id| self.freeze(id)).collect())), batch)
             }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use decant_core::Node;
 use decant_core::api::config::Identity;
 use decant_core::api::disk::{DiskEvent, DiskRequest};
-use decant_core::api::door::DoorAction::{Freeze, Release, Restore, Wake, Yield};
 use decant_core::api::errors::{BackupError, DataError, Halt};
 use decant_core::api::operator::{Command, Notice, Reply, Ticket};
 use decant_core::api::tuning::effects::TIME_TO_FINISH;
@@ -15,8 +14,8 @@ use decant_core::driver::{Action, Event, RestartReason};
 use decant_core::ids::{ActorId, BuildId, EffectId, NodeId};
 use decant_core::time::{Instant, Now, WallTime};
 
-use super::assistant;
 use super::disk::Reads;
+use super::partitions::Threads;
 use super::watch::Watch;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
@@ -80,6 +79,7 @@ pub(crate) struct Process {
     pub(crate) upgraded: bool,
     pub(super) watch: Watch,
     pub(crate) node: Node,
+    pub(super) threads: Threads,
     /// What its monotonic clock is ahead of the simulation's.
     pub(super) uptime: i64,
     inbox: VecDeque<Event>,
@@ -202,6 +202,8 @@ impl World {
         if std::mem::take(&mut self.machines[host].inherits_cordon) {
             node.inherit_cordon();
         }
+        let count = self.rng.usize(1..=self.plan.partitions);
+        let threads = Threads::new((0..count).map(|_| node.add_partition()));
         let (watch, inbox, wake_at) = (Watch::default(), VecDeque::new(), Micros::MAX);
         let (last_pass, budget_bytes) = (0, self.plan.config.budget_bytes);
         self.machines[host].process = Some(Process {
@@ -209,6 +211,7 @@ impl World {
             upgraded,
             watch,
             node,
+            threads,
             uptime,
             inbox,
             wake_at,
@@ -295,6 +298,9 @@ impl World {
 
     /// Hands an event to the machine's node, which takes it on its next pass.
     pub(crate) fn post(&mut self, host: Host, event: Event) {
+        if let Event::Client(id, _) = event {
+            return self.post_to_partition(host, id.partition(), event);
+        }
         let Some(process) = &mut self.machines[host].process else { return };
         process.inbox.push_back(event);
         let soon = self.now() + self.rng.u64(..200);
@@ -339,11 +345,6 @@ impl World {
         let reading = if slowness.reads_slowly { slowness.pass.min(since) } else { 0 };
         let began =
             Now { instant: Instant(now.instant.0 - reading), wall: WallTime(now.wall.0 - reading) };
-        // An assistant may be late, so that the node finds its work undone.
-        let mut actions = match self.plan.lends_gateways && self.rng.u8(..4) > 0 {
-            true => assistant::shift(&process.node, &mut process.inbox, now.instant, &mut self.rng),
-            false => Vec::new(),
-        };
         while let Some(event) = process.inbox.pop_front() {
             self.detail(|| format!("n{host} <- {event:?}"));
             process.node.handle(began, event);
@@ -360,18 +361,16 @@ impl World {
         if let Some(before) = before {
             check_budget(process.budget_bytes, &before, &process.node.audit_memory())?;
         }
-        actions.extend(std::iter::from_fn(|| process.node.poll_action()));
-        let mut deadline = process.node.deadline().0.saturating_add_signed(-process.uptime);
-        if self.plan.lends_gateways
-            && process.node.lend_gateway()
-            && process.node.assistant().has_dispatches()
-        {
-            deadline = time;
-        }
+        let actions = Vec::from_iter(std::iter::from_fn(|| process.node.poll_action()));
+        let deadline = process.node.deadline().0.saturating_add_signed(-process.uptime);
         let id = process.id;
         self.machines[host].process = Some(process);
         self.wake_by(host, deadline.max(time + 50));
         self.grant_credit(id);
+        self.perform_all(host, id, actions)
+    }
+
+    pub(super) fn perform_all(&mut self, host: Host, id: NodeId, actions: Vec<Action>) -> Verdict {
         for action in actions {
             // An ambush may end the process between two of its actions.
             if self.host_of(id).is_some() {
@@ -425,7 +424,10 @@ impl World {
             Action::Export(export) => self.export(id, export),
             Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,
-            Action::Report(_) => unreachable!("the node hears its partition itself"),
+            Action::Instruct(number, instructions) => {
+                self.post_to_partition(host, number, Event::Instructions(instructions))
+            }
+            Action::Report(reports) => self.post(host, Event::Reports(reports)),
             // Simulated messages arrive whole.
             Action::HoldLargeMessages(_) => {}
             // Simulated clients have no handshake.
@@ -441,14 +443,7 @@ impl World {
                     self.host_of(node).is_some_and(|it| !self.are_parted(host, it));
                 self.post(host, Event::LinkChecked { node, is_acknowledged });
             }
-            Action::Door(ownership, action) => {
-                let moves_sockets =
-                    matches!(action, Freeze(_) | Restore(_) | Release | Wake | Yield);
-                self.work_door(id, ownership, action)?;
-                if moves_sockets {
-                    self.ambush(host, None)?;
-                }
-            }
+            Action::Door(ownership, action) => self.post_to_doors(host, ownership, action),
             Action::RunEffect { actor, effect, work, .. } => {
                 self.history().see(Note::read(&work.body).stamp)?;
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);
@@ -468,6 +463,10 @@ impl World {
             Action::Reply(ticket, reply) => self.hear_reply(host, ticket, reply)?,
             Action::Notice(Notice::Commit(_) | Notice::Pause(_) | Notice::EarlyPause(_)) => {}
             Action::Notice(Notice::Answered(_)) => {}
+            // A door may be in the middle of an action, where no ambush must strike.
+            Action::Notice(notice @ Notice::Refused(_)) => {
+                self.note(|| format!("n{host} {notice:?}"))
+            }
             Action::Notice(notice) => {
                 self.note(|| format!("n{host} {notice:?}"));
                 match &notice {

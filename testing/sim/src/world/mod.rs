@@ -1,7 +1,6 @@
 //! The world around the nodes. It keeps the driver's contract in `decant_core::api`, and no more.
 
 mod absences;
-mod assistant;
 mod connections;
 mod directory;
 mod disk;
@@ -11,6 +10,7 @@ mod link_credit;
 mod machine;
 mod network;
 mod objects;
+mod partitions;
 mod slowness;
 mod watch;
 mod workers;
@@ -61,6 +61,8 @@ pub enum Trace {
 pub(crate) enum Happening {
     Start(Host),
     Wake(Host),
+    /// A pass of the partition with this number, or after the last of the doors.
+    Thread(NodeId, usize),
     Post(NodeId, Event),
     Sync(NodeId),
     Work(NodeId, Job),
@@ -224,6 +226,7 @@ impl World {
         match happening {
             Happening::Start(host) => self.start(host),
             Happening::Wake(host) => self.wake(host)?,
+            Happening::Thread(node, number) => self.run_thread(node, number)?,
             Happening::Post(node, event) => {
                 if let Some(host) = self.host_of(node) {
                     self.post(host, event);

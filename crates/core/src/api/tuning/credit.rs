@@ -135,3 +135,6 @@ pub(crate) const MAIL_PARTS_TO_NARROW: usize = 32;
 pub(crate) const LINKS_TO_FILL_POOL: usize = 8;
 /// A link's receiver states a new limit once that differs by this much, or by a quarter of a small window.
 pub(crate) const LINK_GRANT_BYTES: usize = 128 << 10;
+/// A want waits behind that of another partition if that has waited this much longer. Partitions
+/// compare that at each tick, so it is several ticks.
+pub(crate) const LONGEST_LEAD: Duration = ms(500);

@@ -88,3 +88,5 @@ pub(crate) const FRONT_QUIET_TIME: Duration = secs(1);
 /// The same for a node of a shared front, where only silence shows that the balancer pins no client
 /// to it. A client library pings within this time.
 pub(crate) const SHARED_QUIET_TIME: Duration = secs(4);
+/// About what an idle channel adds to a moving connection.
+pub(crate) const BYTES_PER_CHANNEL: usize = 100;

@@ -53,3 +53,7 @@ pub(crate) const FIRST_REMINDER: Duration = secs(60);
 pub(crate) const REMINDER_PAUSES: (Duration, Duration) = (secs(20), secs(600));
 /// A player's connection keeps this much of the claims from before renewals. Beyond that, the messages that still wait are void.
 pub(crate) const OLDER_BEARER_BYTES: usize = 128 << 10;
+/// In so many ticks a partition looks at all its sessions, to tell the control loop which it may forget.
+pub(crate) const TICKS_TO_REVIEW_SESSIONS: usize = 32;
+/// The list of other doors or nodes that clients are told of is made again after so long, even if no member or door has changed.
+pub(crate) const ALTERNATIVES_LAST: Duration = secs(2);

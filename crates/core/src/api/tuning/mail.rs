@@ -38,5 +38,3 @@ pub(crate) const REDIRECTS_REMEMBERED: usize = 1 << 14;
 pub const PREFETCHED_EVENTS: usize = 32;
 /// A burst of actions waits in chunks of so many.
 pub(crate) const ITEMS_PER_CHUNK: usize = 1024;
-/// A node takes its gateway back once dispatches of this much memory wait for its assistant to begin with them.
-pub(crate) const BYTES_FOR_AN_ASSISTANT: usize = 2 << 20;

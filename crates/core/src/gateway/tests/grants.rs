@@ -161,7 +161,7 @@ fn a_message_is_taken_though_its_credit_was_taken_back_while_slow_uploads_have_r
         let instant = it.cx.after(Duration::from_secs(6));
         it.cx.begin_pass(Now { instant, ..it.cx.now });
         for player in 2..22 {
-            it.gateway.shared.credit.least_refused = Some(1);
+            it.gateway.shared.credit.refuse_want(1, instant);
             let check = Check { quiet_for: Duration::from_secs(1), ..Check::default() };
             it.gateway.handle(&mut it.cx, ConnectionId(player), ClientEvent::Checked(check));
         }

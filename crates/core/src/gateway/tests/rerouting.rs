@@ -94,7 +94,7 @@ fn a_view_that_is_behind_again_leaves_the_next_room_to_the_deliveries() {
 fn the_answer_to_a_digest_spares_only_the_channels_that_match() {
     let it = &mut idle();
     it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
-    it.gateway.spare_attaches(Round(1), &[1]);
+    it.gateway.spare_attaches(Round(ConnectionId::PARTITIONS as u64), &[1]);
     assert_eq!([100, 100, 400].map(|ms| attaches_after(it, ms)), [0, 1, 0]);
 }
 

@@ -101,6 +101,7 @@ impl Table {
         if let Some(connection) = find(&mut self.slots, id) {
             connection.stage = Stage::Still;
             self.strangers.remove(id);
+            self.events.push_back(EdgeEvent::Picked(id));
         }
     }
 
@@ -127,6 +128,7 @@ impl Table {
             && connection.stage == Stage::Still
         {
             connection.stage = Stage::Live;
+            self.events.push_back(EdgeEvent::Woken(id));
             self.want_turn(id);
             self.want_write(id);
         }
@@ -169,6 +171,7 @@ impl Table {
         if let Err(error) = woken {
             return self.lose(id, &error);
         }
+        self.events.push_back(EdgeEvent::Woken(id));
         self.follow_arrival(id, Instant::now());
         self.want_turn(id);
         self.want_write(id);

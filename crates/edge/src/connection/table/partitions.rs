@@ -14,7 +14,7 @@ use decant_core::ids::ConnectionId;
 use mio::Registry;
 
 use super::{Table, find, index, passages::Passage, room::Room};
-use crate::connection::{Connection, Stage};
+use crate::connection::{Connection, End, Flow, Stage};
 
 /// The limits are the node's, so all partitions count against them together.
 #[derive(Default)]
@@ -54,7 +54,18 @@ impl Common {
 }
 
 /// A connection on its way from the first partition to another.
-pub struct Passed(Connection);
+pub struct Passed(Connection, ConnectionId);
+
+/// The id that a door's connection had in the first partition, and its flow.
+#[derive(Clone, Copy)]
+#[cfg_attr(not(linux), allow(dead_code, reason = "only doors read it"))]
+pub struct Whereabouts(pub(crate) ConnectionId, pub(crate) Flow);
+
+impl Passed {
+    pub(crate) fn whereabouts(&self) -> Option<Whereabouts> {
+        self.0.flow.map(|flow| Whereabouts(self.1, flow))
+    }
+}
 
 impl Table {
     pub(crate) fn add_partition(&self, registry: Registry) -> Self {
@@ -76,25 +87,22 @@ impl Table {
         self.common.doors().get(&door).map_or(0, |it| Arc::strong_count(&it.players) - 1)
     }
 
-    /// A door that moves knows its connections by their ids, so those stay where they are.
     pub(crate) fn take_out(&mut self, id: ConnectionId) -> Option<Passed> {
         let connection = find(&mut self.slots, id).filter(|it| it.stage == Stage::Live)?;
-        let moves =
-            |door| self.common.doors().get(&door).is_some_and(|it| it.passage.until.is_some());
-        if connection.flow.is_some_and(|flow| moves(flow.door)) {
+        if self.registry.deregister(&mut connection.socket).is_err() {
+            self.end(id, &End::Hangup);
             return None;
         }
-        self.registry.deregister(&mut connection.socket).ok()?;
         self.buffers.count_output(connection, 0);
         (connection.awaits_turn, connection.awaits_write) = (false, false);
         connection.awaits_broadcast = false;
         let connection = self.slots[index(id)].connection.take()?;
         self.common.used.fetch_add(1, Relaxed);
         self.free_reserved(id);
-        Some(Passed(connection))
+        Some(Passed(connection, id))
     }
 
-    pub(crate) fn put_in(&mut self, Passed(connection): Passed) -> Option<ConnectionId> {
+    pub(crate) fn put_in(&mut self, Passed(connection, _): Passed) -> Option<ConnectionId> {
         let id = self.reserve();
         self.common.used.fetch_sub(1, Relaxed);
         self.fill(id, connection, Instant::now()).inspect_err(|_| self.free_reserved(id)).ok()?;

@@ -86,24 +86,6 @@ impl Table {
         self.turns_left = 0;
     }
 
-    /// A permit bounds what its holder brings, and a trusted connection needs no bound.
-    pub(crate) fn hold_back_full_reads(&mut self, held: &mut Vec<ConnectionId>) {
-        for &id in &self.unfinished {
-            if let Some(connection) = find(&mut self.slots, id)
-                && mem::take(&mut connection.had_full_read)
-                && connection.permit == Permit::None
-                && !mem::replace(&mut connection.awaits_turn, true)
-            {
-                held.push(id);
-            }
-        }
-    }
-
-    pub(crate) fn read_on(&mut self, id: ConnectionId) {
-        find(&mut self.slots, id).into_iter().for_each(|it| it.awaits_turn = false);
-        self.want_turn(id);
-    }
-
     fn read(&mut self, id: ConnectionId) {
         if self.begin_turn(id)
             && let Some(connection) = find(&mut self.slots, id)
