@@ -26,6 +26,8 @@ clients to a node that its peers have given up.
 - **A line for the pool of output in each partition.** Each served its own, unless another had one who had waited half a second longer. The story in which a download's room must go to a player who
   has waited failed in its sixth seed: a slow client of another partition took the room, and keeps it for minutes. There is now one line, in which a partition passes over others' connections and leaves them their
   room. Wants for the pool of input kept the rule of half a second, since they are granted at ticks, and unused credit is taken back.
+- **Having the loop wait for a partition that is far behind,** for 100 ms at most. A tester stopped a node's socket threads for 12 s while rooms pushed large answers to its clients. Players on other nodes
+  then waited 3.5 s for that node's actors, in place of 3 ms, and its memory still grew by 10 MB a second. Now the loop drops news beyond two pools of output, notes the channels, and has those attach again later.
 - **Reading the partitions' count of connections as the truth.** It is a pass old, so a drain could call a node safe while a partition let a client in. Each partition now says that it refuses clients, and the drain waits for all.
 
 ## What grows with the sockets

@@ -11,6 +11,7 @@ use crate::ids::ConnectionId;
 use crate::peer::partition::{
     Answer, Instruction, Instructions, Question, Report, Reports, Tally, Tick,
 };
+use crate::pool::Pool;
 use crate::time::Now;
 
 /// Asks the game whether an actor is of a real-time kind.
@@ -23,6 +24,8 @@ pub(crate) type IsRealTime = Box<dyn Fn(&Address) -> bool + Send>;
 pub struct Partition {
     cx: Context,
     gateway: Gateway,
+    /// The memory of the news that it has yet to handle.
+    undelivered: Pool,
     is_real_time: IsRealTime,
     /// The machine's clocks, as they were last handed in.
     read_at: Now,
@@ -38,13 +41,14 @@ impl Partition {
     pub(crate) fn new(
         number: usize,
         cx: Context,
-        gateway: Gateway,
+        (gateway, undelivered): (Gateway, Pool),
         is_real_time: IsRealTime,
     ) -> Self {
         Self {
             read_at: cx.now,
             cx,
             gateway,
+            undelivered,
             is_real_time,
             tally: Tally::default(),
             outbox: Reports { partition: number, ..Reports::default() },
@@ -125,8 +129,8 @@ impl Partition {
         self.gateway.handle(&mut self.cx, id, event);
     }
 
-    fn obey_all(&mut self, instructions: Instructions) {
-        let mut instructions = instructions.list.into_iter();
+    fn obey_all(&mut self, Instructions { list, mut weight, .. }: Instructions) {
+        let mut instructions = list.into_iter();
         while let Some(next) = instructions.as_slice().chunks(PREFETCHED_EVENTS).next() {
             if next.len() > 1 {
                 self.gateway.prefetch_dispatches(next.iter().filter_map(|it| match it {
@@ -136,12 +140,14 @@ impl Partition {
             }
             instructions.by_ref().take(PREFETCHED_EVENTS).for_each(|it| self.obey(it));
         }
+        self.undelivered.draw(&mut weight, 0);
     }
 
     fn obey(&mut self, instruction: Instruction) {
         let Self { cx, gateway, .. } = self;
         match instruction {
             Instruction::Dispatch(dispatch) => gateway.handle_dispatch(cx, dispatch),
+            Instruction::Missed(channels) => gateway.make_up_for(cx, channels),
             Instruction::Reroute(range, change, routes) => {
                 routes.into_iter().for_each(|route| cx.routes.copy(route));
                 gateway.follow_change(cx, range, change);

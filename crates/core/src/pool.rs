@@ -20,7 +20,7 @@ impl Pool {
         }
     }
 
-    fn drawn(&self) -> usize {
+    pub(crate) fn drawn(&self) -> usize {
         self.0.load(Relaxed)
     }
 

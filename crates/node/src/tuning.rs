@@ -160,10 +160,6 @@ pub(crate) mod clients {
     /// A pass reads no further socket once it has gathered this much. Small frames take many times their
     /// size as events, so its time alone would let it go far beyond that limit.
     pub(crate) const BATCH_BYTES: usize = UNTAKEN_BYTES / 4;
-    /// The event loop waits for a partition that has yet to begin with deliveries of so much memory.
-    pub(crate) const UNDELIVERED_BYTES: usize = 2 << 20;
-    /// It waits no longer than this each time, so that it still commits and answers its peers.
-    pub(crate) const UNDELIVERED_WAIT: Duration = ms(100);
     /// A node has a partition for each core beside its event loop's, but no more than that one loop can keep busy.
     pub(crate) const MOST_PARTITIONS: usize = 8;
     /// The partitions get more threads once those that they have work for this part of their time.

@@ -21,7 +21,7 @@ use crate::api::tuning::credit::RESENT_PER_PASS;
 use crate::api::tuning::gateway::CHANNELS_PER_DIGEST;
 use crate::cluster::routes::Change;
 use crate::context::partition::Context;
-use crate::ids::{ActorId, ConnectionId, NodeId, Range};
+use crate::ids::{ActorId, ConnectionId, NodeId, Range, SessionId};
 use crate::mail::IdleChannel;
 use crate::peer::partition::{Answer, Report};
 use crate::peer::{Announcement, Round, Traffic};
@@ -136,6 +136,15 @@ impl Gateway {
             Change::Handoff => self.reroute_within(cx, range, IDLE_ATTACHES),
             Change::Loss => self.reroute(cx, range),
         }
+    }
+
+    /// Has the channels attach whose news was dropped.
+    pub(crate) fn make_up_for(&mut self, cx: &mut Context, channels: BTreeSet<SessionId>) {
+        self.rerouting.due.extend(channels.into_iter().filter_map(|session| {
+            let id = self.by_session.get(&session.with_channel(Channel(0)))?;
+            Some(Step::Channel(*id, session.channel()))
+        }));
+        self.reroute_some(cx);
     }
 
     /// Reroutes all channels to the actors in `range` at once.

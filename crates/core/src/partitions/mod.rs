@@ -12,6 +12,7 @@ mod sockets;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(crate) use self::questions::Sequel;
@@ -22,10 +23,11 @@ use crate::cluster::routes::Change;
 use crate::context::{self, Context};
 use crate::driver::Action;
 use crate::gateway::{Gateway, Pools};
-use crate::ids::{ConnectionId, NodeId, Range};
+use crate::ids::{ConnectionId, NodeId, Range, SessionId};
 use crate::partition::{IsRealTime, Partition};
 use crate::peer::Round;
 use crate::peer::partition::{Instruction, Instructions, Outlook, Report, Reports, Tally, Tick};
+use crate::pool::Pool;
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -48,6 +50,11 @@ pub(crate) struct Partitions {
 struct Remote {
     outbox: Instructions,
     tally: Tally,
+    /// The memory of the news that it has yet to handle, and whether that was too much when it last grew.
+    undelivered: Pool,
+    was_behind: bool,
+    /// The channels whose news was dropped for that.
+    missed: BTreeSet<SessionId>,
 }
 
 /// The subjects whose connections a drain has closed, and why.
@@ -61,7 +68,8 @@ impl Partitions {
         let (config, me, seed) = (cx.config.clone(), cx.me.clone(), cx.random.u64(..));
         let cx = context::partition::Context::new(config, me, seed, cx.now);
         self.all.push(Remote::default());
-        Partition::new(number, cx, Gateway::new(number, self.pools.clone()), is_real_time)
+        let gateway = Gateway::new(number, self.pools.clone());
+        Partition::new(number, cx, (gateway, self.all[number].undelivered.clone()), is_real_time)
     }
 
     /// A peer may name a partition that this node lacks.
@@ -77,7 +85,9 @@ impl Partitions {
 
     /// Hands the driver all instructions so far.
     pub(crate) fn flush(&mut self, cx: &mut Context) {
-        for (number, it) in self.all.iter_mut().enumerate() {
+        for number in 0..self.all.len() {
+            self.settle_news(cx, number);
+            let it = &mut self.all[number];
             if !it.outbox.list.is_empty() {
                 // The next pass likely has as many, unless these are a burst.
                 let list = Vec::with_capacity(it.outbox.list.len().min(ITEMS_PER_CHUNK));

@@ -54,7 +54,12 @@ impl Partitions {
                     0 => Sequel::SendIfNone(from, message(ProbeStep::Gone)),
                     _ => Sequel::SendIfNone(from, message(ProbeStep::Written)),
                 };
-                return self.ask(Question::Written(from, probe), if_missing);
+                let question = Question::Written(from, probe);
+                return match self.sessions.get(&session) {
+                    Some(&partition) => self.ask_one(partition.into(), question, if_missing),
+                    // A claim may be on its way.
+                    None => self.ask(question, if_missing),
+                };
             }
             ProbeStep::IsGone(node) => {
                 if cx.view.member(node).is_none() || cx.view.is_dead(node) {

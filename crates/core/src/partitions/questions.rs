@@ -32,10 +32,13 @@ pub(super) struct Questions {
 
 impl Partitions {
     pub(crate) fn ask(&mut self, question: Question, sequel: Sequel) {
-        let Questions { last, open } = &mut self.questions;
-        *last += 1;
-        open.insert(*last, (self.all.len(), sequel));
-        self.tell_all(Instruction::Question(self.questions.last, Box::new(question)));
+        let number = self.questions.add(self.all.len(), sequel);
+        self.tell_all(Instruction::Question(number, Box::new(question)));
+    }
+
+    pub(super) fn ask_one(&mut self, partition: usize, question: Question, sequel: Sequel) {
+        let number = self.questions.add(1, sequel);
+        self.tell(partition, Instruction::Question(number, Box::new(question)));
     }
 
     pub(crate) fn list(&mut self, ticket: Ticket, filter: ConnectionFilter) {
@@ -45,6 +48,12 @@ impl Partitions {
 }
 
 impl Questions {
+    fn add(&mut self, answers: usize, sequel: Sequel) -> u64 {
+        self.last += 1;
+        self.open.insert(self.last, (answers, sequel));
+        self.last
+    }
+
     pub(super) fn take_answer(&mut self, cx: &mut Context, number: u64, answer: Answer) {
         let (lacking, mut sequel) = self.open.remove(&number).expect("each answers once");
         match (answer, &mut sequel) {

@@ -226,3 +226,30 @@ fn a_connection_that_has_woken_since_its_pick_is_not_exported() {
     assert_eq!(ids.map(|id| rig.partitions.take_exported(id).is_some()), [false, true]);
     assert_eq!(rig.partitions.connection_count(), 2);
 }
+
+#[test]
+fn little_waits_for_a_partition_that_stands_still_and_its_channels_then_attach_again() {
+    let mut rig = Rig::with_three_players();
+    let body = bytes::Bytes::from(vec![0; 1 << 20]);
+    for _ in 0..100 {
+        let push = Delivery::Push(Message { name: "m".into(), body: body.clone() });
+        rig.dispatch(&["ann", "cy"], News::Deliver(push));
+        rig.serve(0);
+    }
+    let waiting = rig.all[1].1.iter().map(|event| match event {
+        Event::Instructions(it) => it.weight,
+        _ => 0,
+    });
+    assert_eq!(waiting.sum::<usize>() >> 20, 16);
+    assert!(rig.partitions.all[0].missed.is_empty(), "the other has kept up");
+    rig.sent.clear();
+    (0..2).for_each(|_| rig.serve(1));
+    let attaches = rig.sent.iter().filter_map(|it| match it {
+        Traffic::ToActor(it) => match it.mail {
+            Mail::Session(session, _, SessionMail::Attach { .. }) => Some(session),
+            _ => None,
+        },
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(attaches), [receipt("ann").session]);
+}

@@ -1,5 +1,6 @@
 //! What a node's control loop and its partitions say to each other. None of it leaves the process.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ pub struct Instructions {
     /// For how many channels it has news.
     pub deliveries: usize,
     /// About the memory that this news takes.
-    pub weight: usize,
+    pub(crate) weight: usize,
 }
 
 /// What a partition has for the control loop after a pass. The loop sends the mail before it reads the reports.
@@ -39,6 +40,8 @@ pub struct Reports {
 #[derive(Debug, Clone)]
 pub(crate) enum Instruction {
     Dispatch(Dispatch),
+    /// News for these channels was dropped, since the partition was far behind.
+    Missed(BTreeSet<SessionId>),
     /// These are the routes to that range now, or the link to its owner was reset.
     Reroute(Range, Change, Vec<Route>),
     Outlook(Box<(Outlook, Clock)>),
@@ -111,7 +114,7 @@ pub(crate) struct Alternatives {
     pub(crate) nodes: Vec<Arc<MemberRecord>>,
 }
 
-/// What the control loop asks of all partitions at once.
+/// What the control loop asks of its partitions.
 #[derive(Debug, Clone)]
 pub(crate) enum Question {
     /// Whether it has come this far.

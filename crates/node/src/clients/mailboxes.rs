@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use decant_core::api::beat::Beat;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use super::{EdgeCommand, spread::Spread};
 use crate::inbox::Queue;
-use crate::tuning::clients::{DELIVERIES_WORTH_A_THREAD, UNDELIVERED_BYTES, UNDELIVERED_WAIT};
+use crate::tuning::clients::DELIVERIES_WORTH_A_THREAD;
 
 pub(crate) type Commands = Arc<Mailboxes>;
 
@@ -21,24 +21,16 @@ pub(super) enum Call {
 }
 
 pub(crate) struct Mailboxes {
-    /// Each with the news that it was emptied.
-    of_partitions: Vec<(Mutex<Mailbox>, Condvar)>,
+    of_partitions: Vec<Mutex<Vec<EdgeCommand>>>,
     of_threads: Vec<Queue<Call>>,
     pub(super) spread: Spread,
     pub(super) beat: Mutex<Beat>,
 }
 
-#[derive(Default)]
-struct Mailbox {
-    commands: Vec<EdgeCommand>,
-    /// The memory of the deliveries among them.
-    weight: usize,
-}
-
 impl Mailboxes {
     pub(super) fn new(of_threads: Vec<Queue<Call>>, least_threads: usize, beat: Beat) -> Self {
         Self {
-            of_partitions: of_threads.iter().map(|_| Default::default()).collect(),
+            of_partitions: of_threads.iter().map(|_| Mutex::default()).collect(),
             spread: Spread::new(least_threads, of_threads.len()),
             of_threads,
             beat: Mutex::new(beat),
@@ -54,30 +46,17 @@ impl Mailboxes {
     }
 
     pub(super) fn post(&self, partition: usize, command: EdgeCommand) {
-        self.leave(partition, command, 0);
+        self.leave(partition, command);
         self.call(partition, 0);
     }
 
-    /// Adds a command whose deliveries have this `weight`, and calls nobody.
-    ///
-    /// A delivery earns its link new credit once the loop has left it here. So the loop waits for a partition that
-    /// is far behind, or a fast link would fill the node.
-    pub(super) fn leave(&self, partition: usize, command: EdgeCommand, weight: usize) {
-        let (mailbox, emptied) = &self.of_partitions[partition];
-        let mut mailbox = mailbox.lock();
-        if weight > 0 && mailbox.weight > UNDELIVERED_BYTES {
-            self.call_own_thread(partition);
-            emptied.wait_for(&mut mailbox, UNDELIVERED_WAIT);
-        }
-        mailbox.commands.push(command);
-        mailbox.weight += weight;
+    /// Adds a command, and calls nobody.
+    pub(super) fn leave(&self, partition: usize, command: EdgeCommand) {
+        self.of_partitions[partition].lock().push(command);
     }
 
     pub(super) fn take(&self, partition: usize) -> Vec<EdgeCommand> {
-        let (mailbox, emptied) = &self.of_partitions[partition];
-        let commands = std::mem::take(&mut *mailbox.lock()).commands;
-        emptied.notify_one();
-        commands
+        std::mem::take(&mut *self.of_partitions[partition].lock())
     }
 
     /// Has a thread serve a partition that has got so many `deliveries`.

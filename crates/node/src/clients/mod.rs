@@ -79,14 +79,13 @@ impl Clients {
 
     pub(crate) fn instruct(&mut self, partition: usize, instructions: Instructions) {
         *self.uncalled[partition].get_or_insert(0) += instructions.deliveries;
-        let weight = instructions.weight;
-        self.commands.leave(partition, EdgeCommand::Instruct(instructions), weight);
+        self.commands.leave(partition, EdgeCommand::Instruct(instructions));
     }
 
     /// For the first partition, which has the listeners and the doors.
     pub(crate) fn command(&mut self, command: EdgeCommand) {
         self.uncalled[0].get_or_insert(0);
-        self.commands.leave(0, command, 0);
+        self.commands.leave(0, command);
     }
 
     /// Ends a pass of the loop, and wakes the threads that have got commands.

@@ -138,3 +138,5 @@ pub(crate) const LINK_GRANT_BYTES: usize = 128 << 10;
 /// A want waits behind that of another partition if that has waited this much longer. Partitions
 /// compare that at each tick, so it is several ticks.
 pub(crate) const LONGEST_LEAD: Duration = ms(500);
+/// The news that waits for all partitions together may take so many pools of output, and what one pass brings.
+pub(crate) const OUTPUT_POOLS_FOR_NEWS: usize = 2;
