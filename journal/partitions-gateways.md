@@ -40,7 +40,17 @@ clients to a node that its peers have given up.
 | A door's move | Its connections, and three walks over the node's. |
 | The open handovers | They are a map now. A stranded node asks all clients at once, and a list would have made that quadratic. |
 
-@@FIGURES
+That table comes from reading the code. No run has compared nodes of different sizes.
+
+## Figures
+
+**The change has no timing on a quiet machine yet.** These are builds without full optimization, run side by side on six cores of a machine that compilers and tests kept full. One node had four partitions,
+5,000 clients and 5,500 messages a second, which is the density of `drain-one`. The runs differ more from each other than the builds do, so they show neither a gain nor a loss.
+
+| pair | before: µs a message; median | after |
+| --- | --- | --- |
+| 1 | 154; 67 ms | 145; 66 ms |
+| 2 | 127; 242 ms | 145; 185 ms |
 
 ## What is left
 
