@@ -36,7 +36,7 @@ fn the_first_seeds_keep_every_promise() {
 /// All other nodes are drained when the last one's disk fails, and it restarts itself cordoned.
 #[test]
 fn players_finish_once_the_node_whose_disk_had_failed_is_uncordoned() {
-    keeps_every_promise(1, |_| Plan::of(40_204_832));
+    keeps_every_promise(1, |_| Plan { partitions: 1, thread_lag: 0, ..Plan::of(40_204_832) });
 }
 
 #[test]

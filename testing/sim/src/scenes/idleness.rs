@@ -39,19 +39,31 @@ impl World {
 
 #[test]
 fn idle_sessions_cost_no_visit_and_one_digest_for_each_pair_of_nodes_in_a_round() {
-    // Each partition sends its own.
-    let with_one_partition = |plan: &mut Plan| {
+    stay_idle_with(1);
+}
+
+#[test]
+fn idle_sessions_cost_one_such_digest_for_each_partition_at_most() {
+    stay_idle_with(4);
+}
+
+fn stay_idle_with(partitions: usize) {
+    let change = |plan: &mut Plan| {
         with_many_actors(plan);
-        plan.partitions = 1;
+        plan.partitions = partitions;
     };
-    tell_with(with_one_partition, |world| {
+    tell_with(change, |world| {
         for actor in 0..ACTORS {
             world.place(actor, actor as usize % 5)?;
         }
         (0..ACTORS).try_for_each(|actor| world.sit_and_watch(actor).map(drop))?;
         let seats = world.fill((0..ACTORS).cycle().take(200))?;
         let (jobs, mail) = world.cost_of(120 * SECOND, |_| Ok(()))?;
-        ensure!(jobs == 0 && mail <= 3 * 5 * 4, Progress, "{jobs} jobs and {mail} frames");
+        ensure!(
+            jobs == 0 && mail <= 3 * 5 * 4 * partitions as u64,
+            Progress,
+            "{jobs} jobs and {mail} frames"
+        );
         let is_news = |it: &Input| matches!(it, Input::Doubt(_) | Input::Away(_) | Input::Leave(_));
         let has_news = world.history().any_turn(|turn| is_news(&turn.input));
         ensure!(!has_news, Undisturbed, "an actor has missed an idle client");
