@@ -48,4 +48,58 @@ None of the others was built.
 - `hosts/` gives a host orders (`partition.rs`), and takes its reports (`host/reports.rs`). Its table of shards serves placement, backups and the admission of moves.
   Only prefetching and the simulator's audit of memory still look into a host.
 
+Those two steps added 1,200 lines, and their cost in CPU time wasn't measured. A pass now copies its records once more, unless they begin a batch.
 Placement used to count a shard's actors when it chose. It now has a count from the last tick, which stops at `few_actors`.
+
+## Several hosts in core
+
+This step is [`attempts/several-hosts.patch`](attempts/several-hosts.patch) (`git apply --3way`). It adds about 660 lines to the product, and lets the simulator give a node up to four hosts, all on the event loop.
+It didn't lose. A second reader found no fault, but it has yet to pass the simulator's whole suite on today's code, and its cost with one host wasn't measured.
+One story failed with it, on one host: `nor_do_those_of_nodes_that_start_one_by_one_beside_a_slow_directory` counted 881 offers for its first seed, and allows 800. The cause is unknown. No story was run with several hosts.
+
+- `hosts/queues.rs` routes mail by the table of shards, and results and answers by the number in their ids. A stalled host's orders wait, and it may take only the first of them, so it acts on old news.
+- `hosts/storage.rs` has the barrier. A host stops at its cut until all have cut. The log then ends its open batch at once. If the record waited for room as other batches do, a stuck log would stop the hosts, and `decant status` with them.
+- A host counts each byte that the log may not have seen once for every host, so that together they keep to the log's room.
+- The four pools of credit and the budget of memory are shared counters. A player's buckets are behind one lock.
+
+With three hosts and stalls of up to 2 ms in every seed, 200 fresh seeds passed, and so did 700 as the simulator draws them. Four broken rules each failed within the first seven seeds:
+no barrier, a whole index of one catalog, an answer to the collector from one host, and a commit that covers later chunks.
+
+The simulator doesn't yet show all that threads would. The hosts use the control loop's `Context`, so their view is never late, and their messages and writes don't wait in a queue.
+
+## What is left
+
+Paths without a crate are under `crates/core/src`. First land the patch. Each later step can land by itself.
+
+1. **Share the other limits.** Each host now has the whole of these, so with four hosts a player could take four times as much.
+
+   | file | limit |
+   | --- | --- |
+   | `host/actors/retention.rs` | What is retained for one player, and for all. |
+   | `host/rates.rs` | A player's sessions and quotas. Report each sweep's sums, and send back who is over. |
+   | `host/actors/laggards.rs` | A receiver's share of the pool of letters. |
+   | `host/outflow.rs` | `HELD_DELIVERIES`. |
+   | `host/persistence/{crowding,admission}.rs` | `max_idle_bytes`, the lines for memory and their pace. A starved host must also make the others' idle actors sleep. |
+   | `host/sweep.rs` | Early sleep beyond `max_actors` and `max_state_bytes`. |
+   | `host/scheduler/` | The shares of the slow and bulk workers. |
+
+2. **Spread the shards.** A shard never changes its host, and a split stays there. So a founder, or a lone node, uses only its first host.
+   Adjacent shards of two hosts are never merged (`placement/balance.rs`), and a recovery's large pieces each go to one host (`recovery/spread.rs`).
+   Add a move between hosts to `hosts/shards.rs`. It needs no directory and no record, but it must pass the slots and the rows between two checkpoints. Model it first.
+3. **Give a host its own context,** as the gateway has in `context/partition.rs`.
+
+   | what it uses of the node's | in | what to do |
+   | --- | --- | --- |
+   | The view | `host/{sweep,newcomers,echoes,effects,mod,visits}.rs`, `host/operator/`, `handoff/` | Send the members, and the records of the host's own shards, as orders. |
+   | Writes to the directory | `handoff/{repair,pulse,mod}.rs`, `handoff/source/`, `handoff/target/` | Report each write, and order its verdict. A write must stay behind the reports before it. Move `pulse.rs` to `hosts/`. |
+   | The object store | `cold_storage/fetch.rs`, `host/leaving.rs`, `host/persistence/admission.rs`, `handoff/target/mod.rs` | Report each read. Send the store's trouble with each tick. |
+   | The pace | `handoff/source/mod.rs` | Give each departure bytes to spend. |
+   | Routes and the clock | `host/{arriving,delivery}.rs`, `host/actors/mod.rs`, `host/persistence/mod.rs`, `handoff/` | Report what a host learns or witnesses, before the mail that follows from it. |
+   | Counters, overload, resends | `host/{visits,resends}.rs`, `host/scheduler/`, `hosts/partition.rs` | Add them up once a tick. |
+
+4. **Run it in a partition.** Make `hosts/partition.rs` a field of the gateway's partition, so that `testing/sim/src/world` steps both, and delete the stalls of `hosts/queues.rs`.
+   Reports can then be late too. Hold those that follow a `Cut` until all hosts have cut. Send `HostOrder::Log` only when the status has changed.
+   `node/prefetch.rs` moves there; it now serves only the first host.
+5. **Threads.** In `crates/node`, each partition's thread runs its quick visits, with a `takeover.rs` of its own, and the results of other jobs go to it by their ids. Delete the quick pool.
+   A stuck partition must stop the node's pongs. The links should route mail by its first bytes, and leave the decoding to the partition.
+   Keep it only if `one-node` and `big-nodes` gain, and `drain-one` and `shooter` get no worse.
