@@ -28,6 +28,8 @@ pub(crate) const LONG_SLICE: (Duration, Duration) =
     (SLICE.saturating_mul(4), SLICE.saturating_mul(8));
 /// The longest while its lane has a worker to spare, so that no other actor waits for it.
 pub(crate) const LONGEST_SLICE: Duration = SLICE.saturating_mul(24);
+/// Or this many times its last trip through a late event loop, so that it idles for a quarter of the time at most.
+pub(crate) const TRIPS_PER_SLICE: u32 = 3;
 /// Waiting messages run as a group if their saves would otherwise take this long in all.
 pub(crate) const WORTH_A_GROUP: Duration = us(20);
 /// A group goes on for twice as long as a save takes, and at least for a time between these.

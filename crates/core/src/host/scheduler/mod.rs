@@ -19,6 +19,7 @@ use crate::actor::{Actor, Visit};
 use crate::api::tuning::log::UNCOMMITTED_BYTES;
 use crate::api::tuning::turns::{
     FEW_ENTRY_BYTES, HUB_SENDERS, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN, START_WITHIN,
+    TRIPS_PER_SLICE,
 };
 use crate::api::work::{JobId, Lane};
 use crate::cache::prefetch;
@@ -165,14 +166,20 @@ impl Scheduler {
     ///
     /// On a starved node a trip through the event loop takes far longer than any usual slice, and in that time
     /// each small actor runs all its mail. So an actor that many senders wait for may run for as long as its trip
-    /// has taken, and for as long as that many modest actors would.
+    /// has taken, and for as long as that many modest actors would. While no other actor waits for its worker,
+    /// it may run for several trips, or a late loop would cap its rate.
     pub(super) fn slice(&self, cx: &Context, usage: &Usage, lane: Lane) -> Duration {
         if lane == Lane::Quick {
             return SLICE;
         }
-        let trip = cx.now.instant.since(usage.left_worker_at).min(START_WITHIN);
-        let senders = if usage.left_waiting > 0 { usage.senders } else { 0 };
-        usage.long_slice(self.leaves_a_worker(cx, lane)).max(trip.min(SLICE / 2 * senders))
+        let (trip, is_alone) =
+            (cx.now.instant.since(usage.left_worker_at), self.leaves_a_worker(cx, lane));
+        let for_backlog = match usage.left_waiting {
+            0 => Duration::ZERO,
+            _ if is_alone => trip * TRIPS_PER_SLICE,
+            _ => trip.min(SLICE / 2 * usage.senders),
+        };
+        usage.long_slice(is_alone).max(for_backlog.min(START_WITHIN))
     }
 
     /// One visit of a wanted actor that has been out for longer than a real-time save may wait. None comes twice.
@@ -278,13 +285,15 @@ mod tests {
         let [room, hub] = [2, 2000].map(|senders| after_a_visit(scheduler, senders));
         let slow = Lane::Slow as usize;
         assert_eq!(room.virtual_ends[slow], 1000 * hub.virtual_ends[slow]);
-        let slices_at = |slices: u32| {
+        let slices_at = |slices: u32, workers| {
             let now = Now { instant: Instant(0) + slices * SLICE, wall: WallTime(0) };
-            let cx = Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+            let config = Config { workers, ..Config::default() };
+            let cx = Context::new(config, Identity::for_test(NodeId(1)), 0, now);
             [&room, &hub].map(|usage| scheduler.slice(&cx, usage, Lane::Slow))
         };
-        assert_eq!(slices_at(9), [4 * SLICE; 2]);
-        assert_eq!(slices_at(208), [4 * SLICE, 200 * SLICE]);
-        assert_eq!(slices_at(60_000), [4 * SLICE, START_WITHIN]);
+        assert_eq!(slices_at(9, 1), [4 * SLICE; 2]);
+        assert_eq!(slices_at(208, 1), [4 * SLICE, 200 * SLICE]);
+        assert_eq!(slices_at(60_000, 1), [4 * SLICE, START_WITHIN]);
+        assert_eq!(slices_at(108, 2), [300 * SLICE; 2]);
     }
 }
