@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::actor::Inquiry;
-use crate::api::tuning::actors::{TIME_FOR_LATE_MAIL, TIME_TO_NAME_HOLDERS};
+use crate::api::tuning::actors::{BETWEEN_ROLL_CALLS, TIME_FOR_LATE_MAIL, TIME_TO_NAME_HOLDERS};
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::cluster::routes::Route;
 use crate::context::Context;
@@ -44,6 +44,8 @@ pub(super) struct Newcomers {
     /// The nodes that have lately said that they wait for this one, and until when that counts.
     callers: BTreeMap<NodeId, Instant>,
     rounds: u64,
+    /// When actors last heard of the ends of drained nodes, or next will.
+    after_drains: Instant,
 }
 
 struct Doubt {
@@ -66,7 +68,15 @@ impl Newcomers {
                 self.doubts.retain(|it| it.route().is_none_or(|it| it.range != route.range));
                 Step::Settling(after_a_stretch(cx, TIME_TO_NAME_HOLDERS))
             }
-            Subject::Deaths(_) => Step::Waiting(cx.now.instant),
+            Subject::Deaths(nodes) if nodes.iter().any(|it| cx.view.crashed().contains(it)) => {
+                Step::Waiting(cx.now.instant)
+            }
+            Subject::Deaths(_) => {
+                if self.after_drains < cx.now.instant {
+                    self.after_drains = cx.now.instant.max(self.after_drains + BETWEEN_ROLL_CALLS);
+                }
+                Step::Waiting(self.after_drains)
+            }
             Subject::Actors(_) => Step::Waiting(cx.after(TIME_TO_NAME_HOLDERS)),
         };
         self.doubts.push(Doubt { subject, step });
@@ -221,4 +231,21 @@ fn announce(cx: &mut Context, round: Round, subject: &Subject, to: &BTreeMap<Nod
     for &node in to.keys() {
         cx.send(node, Traffic::Announcement(Announcement::Of(round, routes.clone())));
     }
+}
+
+#[test]
+fn drained_nodes_that_end_one_after_another_share_their_roll_calls() {
+    use crate::api::config::Identity;
+    use crate::api::tuning::liveness::TICK;
+    use crate::time::{Now, WallTime};
+
+    let at = |tick: u32| Now { instant: Instant(0) + TICK * tick, wall: WallTime(0) };
+    let cx = &mut Context::new(Default::default(), Identity::for_test(NodeId(1)), 0, at(0));
+    let mut newcomers = Newcomers::default();
+    let calls_the_roll = |tick: &u32| {
+        cx.begin_pass(at(*tick));
+        newcomers.add(cx, Subject::Deaths(vec![NodeId((*tick).into())]));
+        !newcomers.tick(cx, |_| false).is_empty()
+    };
+    assert_eq!(Vec::from_iter((100..130).filter(calls_the_roll)), [100, 110, 120]);
 }

@@ -32,6 +32,8 @@ pub(crate) const REWIND_NUMBERS: u64 = 1 << 32;
 pub(crate) const INSTIGATED_STEPS: u8 = 8;
 /// If all holders of a shard's sessions attach within this time of its arrival, nobody is waited for.
 pub(crate) const TIME_TO_NAME_HOLDERS: Duration = secs(1);
+/// Drained nodes that end within this time share one look at all of a node's sessions. The first doesn't wait.
+pub(crate) const BETWEEN_ROLL_CALLS: Duration = secs(1);
 /// After a handoff, the idle channels that no digest settles attach over this time.
 pub(crate) const IDLE_ATTACHES: Duration = TIME_TO_NAME_HOLDERS.checked_div(2).unwrap();
 /// A digest waits this long for its actors to be idle.
