@@ -5,7 +5,8 @@ use std::cmp::Reverse;
 use super::{Choice, takes_in_a_drain};
 use crate::api::config::Identity;
 use crate::api::operator::Health;
-use crate::api::tuning::placement::{CROWDED, LONGEST_WAIT, SHARE_TOLERANCE};
+use crate::api::tuning::Tuning;
+use crate::api::tuning::placement::{CROWDED, LONGEST_WAIT, MOST_TIMES_FEW, SHARE_TOLERANCE};
 use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
@@ -26,13 +27,14 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
     let (range, capacity) = (shard.range, Load::capacity(&cx.config));
     let (units, promised) = (range.parts(shares::move_unit(&cx.view)), hosts.promised(cx));
     if units.len() > 1 {
-        let is_light = load.cpu < HOT
-            && !load.is_large(capacity)
-            && actors < cx.config.tuning.placement.few_actors;
-        return if is_light {
-            fill(cx, shard, load, &promised)
-        } else {
-            Some(Choice::split(shard, units))
+        let count = match load.is_large(capacity) {
+            true => units.len(),
+            false => light_parts((&cx.config.tuning, cx.view.totals.living), load, actors)
+                .min(units.len()),
+        };
+        return match count {
+            1 => fill(cx, shard, load, &promised),
+            _ => Some(Choice::split(shard, range.parts(range.share() / count as f64))),
         };
     }
     let mut heavy = hosts.heavy().filter(|_| range.first != range.last);
@@ -40,6 +42,16 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
         Some((actor, _)) => Some(Choice::isolate(shard, actor)),
         None => to_any(cx, range, load, &promised),
     }
+}
+
+/// Into how many parts a shard is cut, so that each is light: it has few actors, and isn't hot. A move costs
+/// every member some work, so a large cluster counts more actors as few.
+fn light_parts((tuning, members): (&Tuning, usize), load: Load, actors: u64) -> usize {
+    let times = members / tuning.fleet.all_link_up_to.max(1) + 1;
+    let few = tuning.placement.few_actors * (times as u64).min(MOST_TIMES_FEW);
+    // The parts' loads differ, so those of a hot shard are cut to be half as hot.
+    let for_cpu = if load.cpu < HOT { 0 } else { 2 * load.cpu / HOT };
+    actors.checked_div(few).map_or(usize::MAX, |it| it.max(for_cpu) as usize + 1)
 }
 
 fn takes(cx: &Context) -> impl Fn(&Identity) -> bool + use<> {
@@ -89,4 +101,11 @@ fn fill(
     let due = Shares::of(&cx.view).due(cx.view.member(target)?.identity());
     let purpose = Purpose::Fill { fullest, most_share: due + SHARE_TOLERANCE * unit };
     Some(Choice::Move { range, target, purpose })
+}
+
+#[test]
+fn a_large_cluster_cuts_a_cool_shard_into_fewer_parts() {
+    let parts =
+        |(members, cpu)| light_parts((&Tuning::DEFAULT, members), Load { cpu, bytes: 0 }, 5000);
+    assert_eq!([(8, 0), (200, 0), (1000, 0), (200, 10 * HOT)].map(parts), [10, 3, 3, 21]);
 }

@@ -37,6 +37,8 @@ variable! {
 pub(crate) const PATIENCE_WHILE_JOINING: u32 = 4;
 /// An average node's share is given away in about this many parts.
 pub(crate) const PARTS: f64 = 16.0;
+/// In a large cluster, a shard counts as one of few actors with up to this many times as many.
+pub(crate) const MOST_TIMES_FEW: u64 = 4;
 /// A node with more shards of single actors than this sends the light ones back, since each makes its drain and its
 /// recovery slower.
 pub(crate) const MOST_STRAYS: usize = 32;
