@@ -147,6 +147,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Figures that a command writes](figures.md): why the tables are generated, and when a goal counts as met.
 - [Three versions in turn](runs-in-turn.md): the release, 06a217cc and 3d5ad915 side by side, and the lab's share of the gain.
 - [Runs of the fleet](runs-of-the-fleet.md): each run behind the figures of 6cfe74cc, up to 1,000 nodes, with those that failed or were cut off.
+- [A full fleet's drain](full-fleet.md): who waits when 50 of 200 nodes drain on one machine, what the drain adds, and how the lab weighs threads.
 - [Large fleets](large-fleets.md): hot rooms that the lab starved, and the work of each node that grew with their number.
 - [Light nodes](light-nodes.md): what an idle node costs, why the largest fleets still miss, and upkeep in step, which lost.
 - [The floor](floor.md): what a message costs without Decant, and our ratio to that.
