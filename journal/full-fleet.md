@@ -28,7 +28,7 @@ The runs below had 32 cores, 100,000 sleeping players, a warm-up of 10 s and onl
 - **The lab weighs a loop by the time that it ran, divided by the time that it slept.** A draining loop needs more than its fair share. Weighed by its use, it used little and stayed starved. This gain is the lab's.
 - **The lab takes a little less.** The generators' cores fell from 4.4 to 4.3, which is within the noise. Over half of their time is the kernel's, and a third is the delivery of their packets at the nodes.
 
-These runs had those changes, and the cheaper turns and heartbeats of the same day.
+These runs had those changes, and the cheaper turns and heartbeats of the same day. Mildly hot shards were still cut small in them.
 
 | variant | quiet median, p99, ms | main number, s | drain, s | writes to etcd |
 | --- | --- | --- | --- | --- |
@@ -56,4 +56,6 @@ So the goals need a quiet fleet of about 15 cores. A node whose round trips exce
 
 255 nodes with doors settled on seven busy cores in 66 s. That is as dense as 400 on eleven. They moved 601 doors once more after placing them.
 
-`failover`, `zone-lost`, `directory-outage`, `sick-node`, `starved`, `starved-balancer` and `overload-300` each passed once on those cores, with no reconnect and no false death.
+`failover`, `zone-lost`, `directory-outage`, `sick-node`, `starved`, `starved-balancer` and `overload-300` each passed once on those cores, with no reconnect and no false death. The old code did not run beside them, and the cores were too few for their times to count.
+
+Other draws made a story of a recovery fail. Once every node had refused a shard, even as merely busy, only those of the dead node's build were asked again. Now all are.
