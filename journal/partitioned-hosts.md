@@ -53,9 +53,10 @@ Placement used to count a shard's actors when it chose. It now has a count from 
 
 ## Several hosts in core
 
-This step is [`attempts/several-hosts.patch`](attempts/several-hosts.patch) (`git apply --3way`). It adds about 660 lines to the product, and lets the simulator give a node up to four hosts, all on the event loop.
+This step is [`attempts/several-hosts.patch`](attempts/several-hosts.patch) (`git apply --3way`). It is against 7d14d85a, from before the gateways' partitions, and wasn't compiled after its last rebase. It adds about 660 lines to the product, and lets the simulator give a node up to four hosts, all on the event loop.
 It didn't lose. A second reader found no fault, but it has yet to pass the simulator's whole suite on today's code, and its cost with one host wasn't measured.
-One story failed with it, on one host: `nor_do_those_of_nodes_that_start_one_by_one_beside_a_slow_directory` counted 881 offers for its first seed, and allows 800. The cause is unknown. No story was run with several hosts.
+One story failed with it, on one host: `nor_do_those_of_nodes_that_start_one_by_one_beside_a_slow_directory` counted 881 offers for its first seed, and allows 800. The cause is unknown. Before `hosts/` existed, another of its seeds counted 845, so the story is near its limit anyway.
+No story was run with several hosts.
 
 - `hosts/queues.rs` routes mail by the table of shards, and results and answers by the number in their ids. A stalled host's orders wait, and it may take only the first of them, so it acts on old news.
 - `hosts/storage.rs` has the barrier. A host stops at its cut until all have cut. The log then ends its open batch at once. If the record waited for room as other batches do, a stuck log would stop the hosts, and `decant status` with them.
