@@ -118,6 +118,8 @@ fn small_turns_run_together_before_a_distant_commit_and_do_not_miss_it() {
         }
         let early = world.history().count_turns(|_| true) - turns;
         ensure!(early == 0, Progress, "{early} turns ran alone");
+        // It is back only after the log's grace.
+        world.machines[0].next_turn_takes = Some(4 * MILLISECOND);
         world.until("the answers", |world| seats.iter().all(|it| world.is_answered(*it)))?;
         let took = world.now() - began;
         ensure!(took < INTERVAL * 3 / 2, Progress, "the answers took {took} µs");
