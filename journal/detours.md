@@ -29,7 +29,7 @@ Both came from the story in which a node dies at the very moment of the cut.
 - **A log needed longer for its detour than its watchers waited.** One replica had died and the other was across the cut, so the node answered that it didn't work, and was declared dead after 1.6 s. Such a node now gets two timeouts, as a frozen one does.
 - **All witnesses of the third zone were the node that had died.** Neighbours on the ring share their replicas. Behind a firewall that refuses dials, two sound nodes were gone within a moment. A watcher whose packets are lost now also asks two nodes of a third zone.
 
-The simulator's new fault found a third flaw, in one of 600 seeds. A node whose watched neighbours in other zones were all across the cut took their missing pongs for its own slowness, and emptied itself. Such links no longer count in its checkup.
+The simulator's new fault found a third flaw, in one of 600 seeds. A node whose measured neighbours were all across the cut took their missing pongs for its own slowness, and emptied itself. Such links no longer count in its checkup.
 
 Three older stories used a cut to stand for a slow link or a lost message. A detour now gets round those cuts, so two of the stories slow the link, and one drops the detoured move.
 

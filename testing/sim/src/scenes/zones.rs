@@ -200,18 +200,20 @@ fn so_they_do_if_the_cut_loses_packets_only_one_way() {
     });
 }
 
-/// Some nodes watch mostly nodes across the cut, whose pongs never come.
+/// So it can be between two zones, for a node that is alone in its own. No pong comes, and others reach both sides.
 #[test]
-fn no_node_stays_sick_because_two_zones_have_lost_each_other() {
+fn a_node_that_is_cut_from_all_that_it_watches_is_not_sick() {
     tell_with(
-        |plan| (plan.nodes, plan.zones) = (9, 3),
+        |plan| plan.nodes = 9,
         |world| {
-            cut_two_zones(world);
-            world.run_for(20 * SECOND)?;
-            for host in world.running() {
-                let health = world.status(host)?.health;
-                ensure!(health.state == Health::Well, Undisturbed, "n{host} has {health:?}");
+            world.run_for(3 * SECOND)?;
+            for watched in world.ring_after(1).into_iter().rev().take(3) {
+                world.cut(1, watched, MINUTE);
+                world.cut(watched, 1, MINUTE);
             }
+            world.run_for(20 * SECOND)?;
+            let health = world.status(1)?.health;
+            ensure!(health.state == Health::Well, Undisturbed, "it has {health:?}");
             Ok(())
         },
     );
