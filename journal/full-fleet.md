@@ -58,4 +58,7 @@ So the goals need a quiet fleet of about 15 cores. A node whose round trips exce
 
 `failover`, `zone-lost`, `directory-outage`, `sick-node`, `starved`, `starved-balancer` and `overload-300` each passed once on those cores, with no reconnect and no false death. The old code did not run beside them, and the cores were too few for their times to count.
 
+28 nodes with the load of `fleet-200` were squeezed to 80% of their mean CPU time for 30 s, while seven drained. No client reconnected, and no node was declared dead.
+The worst wait was 30 s, probably at the hot room, whose node got the same quota as the others. Delays were normal 12 s after the squeeze, which **misses** 10 s. `fleet-60` itself was not run.
+
 Other draws made a story of a recovery fail. Once every node had refused a shard, even as merely busy, only those of the dead node's build were asked again. Now all are.
