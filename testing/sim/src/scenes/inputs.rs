@@ -717,12 +717,17 @@ fn an_actor_that_many_overload_is_named_and_works_its_backlog_off() {
         }
         for (seconds, is_behind) in [(13, true), (17, false)] {
             world.run_for(seconds * SECOND)?;
-            let status = world.status(1)?;
-            let words = format!("{} is overloaded", address(SAVED));
-            let is_named = status.problems.iter().any(|it| it.starts_with(&words));
-            let seen = (is_named, status.backlog > 5);
+            let (words, mut seen) = (format!("{} is overloaded", address(SAVED)), Vec::new());
+            for _ in 0..10 {
+                let status = world.status(1)?;
+                let is_named = status.problems.iter().any(|it| it.starts_with(&words));
+                seen.push((is_named, status.backlog > 5));
+                world.run_for(30 * MILLISECOND)?;
+            }
+            // It has no mail for the round trip in which it calls its writers back, and one look may fall into that.
+            let wrong = seen.iter().filter(|it| **it != (is_behind, is_behind)).count();
             ensure!(
-                seen == (is_behind, is_behind),
+                wrong <= usize::from(is_behind),
                 Contained,
                 "it is named, and counted: {seen:?}"
             );
