@@ -40,6 +40,8 @@ passed between that build and the one of version 19, in 92 s. It also showed tha
 
 `hold_version` lets one build play the release before. The test of real nodes uses it while `scripts/build-previous` names no commit.
 
+**The first commit that rolls** is 46763adc, with version 19.
+
 ## What a second reader found
 
 | find | how it showed | mend |

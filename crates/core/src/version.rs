@@ -18,7 +18,7 @@ pub struct Version(pub u32);
 
 impl Version {
     /// This build's own. The first change of a layout after a release raises it by one.
-    pub const NEWEST: Self = Self(19);
+    pub const NEWEST: Self = Self(20);
     /// That of the release before.
     pub const OLDEST: Self = Self(Self::NEWEST.0 - 1);
     /// The layout of a stored value that names no version.
