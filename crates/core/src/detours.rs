@@ -77,6 +77,7 @@ pub(crate) fn receive(
     let PeerMessage(traffic, cut, Way { hop, number }) = message;
     let (from, via) = match hop {
         Hop::Direct => (peer, None),
+        Hop::From(node) | Hop::To(node) if node == cx.me.id => return None,
         Hop::From(from) if cx.view.is_dead(from) => return None,
         Hop::From(from) => (from, Some(peer)),
         Hop::To(to) => {
