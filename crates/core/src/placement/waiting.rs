@@ -62,10 +62,12 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts, trials: &mut Trials) -> Opti
     let needs_trial = !others.iter().any(|it| can_run(&me, it, stopped));
     // A dead node leaves thousands of them side by side. They go together, with the actors between
     // them, to a node that may be given any actor. That ends at twice its share, or a rollback would pile
-    // all actors on the last nodes of the newer release.
+    // all actors on the last nodes of the newer release. The nodes that a roll has drained will return, so they still count.
     let (takes_any, shares) = (takes_from(&cx.me), Shares::of(&cx.view));
+    let active = cx.view.active().count() as f64 / cx.view.totals.living as f64;
     let take_all = cx.view.active().map(|it| it.identity()).filter(|node| {
-        can_run(&me, node, stopped) && takes_any(node) && shares.surplus(node) < shares.due(node)
+        let has_room = shares.due(node) + shares.surplus(node) < 2.0 * active * shares.due(node);
+        can_run(&me, node, stopped) && takes_any(node) && has_room
     });
     let take_all = BTreeSet::from_iter(take_all.map(|it| it.id));
     let takes_all = |node: &Identity| take_all.contains(&node.id);
