@@ -62,3 +62,9 @@ So the goals need a quiet fleet of about 15 cores. A node whose round trips exce
 The worst wait was 30 s, probably at the hot room, whose node got the same quota as the others. Delays were normal 12 s after the squeeze, which **misses** 10 s. `fleet-60` itself was not run.
 
 Other draws made a story of a recovery fail. Once every node had refused a shard, even as merely busy, only those of the dead node's build were asked again. Now all are.
+
+## Two faults that the simulator's stories showed afterwards
+
+- **A recovery waited again and again for one refuser.** Each shard that opened elsewhere ended the streak of refusals, so a node without the directory cost a second for every eight shards. The coordinator now remembers such a node.
+  Passing it over in every case was wrong: a recovery then crowded the other nodes, where it should wait for a slow disk.
+- **A rollback piled up to half of all actors on one node of five,** since its limit of twice the due rose while another node was drained. Counting the moves under way changed nothing. Counting the drained nodes lowered the worst of 60 seeds from 46% to 41%.

@@ -68,3 +68,46 @@ Only `fleet-200` was run, in turn with 7d97cce5. This commit lacks the later cha
 Halving the CPU time needs a profile of a node inside this very workload, and fewer packets: system calls and interrupts are still 41% of the cores.
 
 One lead is untested. A draining loop runs only 4% of the time, where the average node has 11% of a core for all its threads, and 6 to 8% of the cores idle. The lab weighs a loop by the square of its recent use, which may starve just those nodes.
+
+## With a gateway for each partition
+
+These ran in turn with 7d97cce5, both in the newer lab. The new side was a merge that had the partitions' gateways, the detours, the heartbeats and the spread of a drain's data, and lacked the hubs' own queue.
+In the runs with a star, the host kept the machine's cores waiting for 900 to 1,850 s in all, against 2 to 15 s in the others.
+
+| | 7d97cce5 | new | limit |
+| --- | --- | --- | --- |
+| `drain-one`: main number, ms | 28.5, 385\*, 24.7 | 24.3, 23.8, 165\* | 4 |
+| its quiet median, ms; CPU time, µs | 5.5 to 5.8; 176 to 180 | 5.8, 4.9, 10.4\*; 166 to 183 | 0.9; 46 |
+| `third-of-the-fleet`: main number, ms | 40.5, 194\*, 59.6 | 30.3, 36.9, 238\* | 4 |
+| its slowest drain, s; CPU time, µs | 4.3, 6.1\*, 4.2; 326 to 337 | 4.1, 4.3, 6.2\*; 305 to 323 | 0.8 |
+| `busy-rooms`: main number, ms | 63, 1,205\*, 114 | 54, 53, 34,056\* | |
+| `big-nodes`: main number, s | 7.3 (**failed**), 24.8\*, 8.2 (**failed**) | 0.86, 0.83, 37.1\* | 0.004 |
+| its drain, s | 15.1, 13.4\*, 15.1 | 6.9, 7.1, 14.2\* | 0.5 |
+| its quiet median, ms; CPU time, µs | 91, 410\*, 105; 73 | 104, 96, 707\*; 75 | |
+
+No run had an error, and the old runs of `big-nodes` failed by their deadline.
+
+**The gateways' own threads did not lower the quiet median of `big-nodes`,** and cost it 3% more CPU time. So the limit there is the one host, or the machine. Its drain is nine times calmer, but these runs don't say which change did that.
+The small workloads are no dearer. The starred run of `busy-rooms` shows a cliff: with a fifth of the CPU time taken away, its rooms fell half a minute behind. The old code's starred run lost only half as much time, so the two can't be compared.
+
+## At d72db747: `fleet-200`
+
+It ran in turn with 7d97cce5, both in the newer lab, on a quiet host.
+
+| | 7d97cce5 | d72db747 |
+| --- | --- | --- |
+| Verdict | passed, **failed** (18 reconnects), passed | passed three times |
+| **Slowest drain** (limit 1.6 s) | 46, 50, 43 s | 29, 26, 30 s |
+| **Main number** (limit 0.1 s) | 39, 40, 19 s | 7.4, 3.5, 5.2 s |
+| Actors gone: half, 90%, last (median run) | | 9.7, 11.9, 13.1 s |
+| Connections gone | | 22, 27, 29 s |
+| Replicas gone, and safe | | 23, 28, 29 s |
+| A quiet message: median; slowest 1% | 440, 283, 316 ms; 8.6, 2.8, 3.4 s | 100, 93, 103 ms; 0.29, 0.20, 0.28 s |
+| CPU time for a message | 437, 443, 424 µs | 368, 363, 380 µs |
+| Cores of the nodes; of the generators | 25; 3.6 | 21 to 22; 4.1 |
+| Cores: programs, system calls, interrupts, disk, idle | | 51%, 25%, 16%, 2%, 7% |
+| The median draining node's loop: ran, waited for a core | | 4 to 5%, 60 to 64% |
+| The last node's | | 4 to 5%, 62 to 67% |
+
+**What stands in the way.** A message is 15% cheaper, and the quiet fleet no longer queues. But the drain still fills the machine, and its connections take twice as long to leave as its actors.
+The last node again had no more to move than the others. System calls and interrupts are still 41% of the cores, so the next gains are in fewer packets and in cheaper moves of sockets.
