@@ -15,6 +15,8 @@ use crate::clock::{self, Time};
 
 /// How long a drain may take.
 pub const DRAIN_LIMIT: Duration = Duration::from_secs(90);
+/// So many nodes must agree that a cluster has settled. Only the lab has more.
+const VIEWS_COMPARED: usize = 12;
 
 impl Cluster {
     /// An admin client of this node, for use on [`Cluster::tasks`].
@@ -121,6 +123,17 @@ impl Cluster {
         }
         let ready = statuses.iter().filter(|status| status.ready && status.drain.is_none());
         let ready: Vec<_> = ready.map(|status| status.name.as_str()).collect();
+        // A test may ask any node next, and one node's view can be behind another's.
+        let unharmed = self.unharmed();
+        for node in
+            ready.iter().filter(|it| unharmed.contains(&it.to_string())).take(VIEWS_COMPARED)
+        {
+            let admin = self.admin(node);
+            let own = self.wait(async move { admin.cluster().await })?;
+            let ids = |it: &ClusterStatus| Vec::from_iter(it.members.iter().map(|m| m.identity.id));
+            let agrees = ids(&own) == ids(&overview) && own.doors == overview.doors;
+            ensure!(own.settled && agrees, "{node} says: {own:?}");
+        }
         self.check_front()?;
         self.balancer.iter().try_for_each(|balancer| balancer.check_uses(&ready))
     }

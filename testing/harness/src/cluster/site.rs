@@ -1,7 +1,7 @@
 //! What a cluster's nodes, its directory and its store have in common: network, folders and launcher.
 
 use std::{
-    fs,
+    env, fs,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     sync::mpsc,
@@ -55,7 +55,8 @@ impl Site {
         let scratch = Scratch::new(leader.0.id())?;
         // A system that hides its interrupts only makes the delays less steady.
         let _ = cores::avoid_disk_interrupts(launcher.thread, &scratch.path, plan.nodes);
-        let logs = plan.keep_logs.clone().unwrap_or_else(|| scratch.path.join("logs"));
+        let logs = plan.keep_logs.clone().or_else(|| kept_logs(&scratch));
+        let logs = logs.unwrap_or_else(|| scratch.path.join("logs"));
         fs::create_dir_all(&logs).with_context(|| format!("making {}", logs.display()))?;
         let (outside, is_crowded) = (network.outside.clone(), cores::is_crowded(plan.nodes));
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -120,6 +121,13 @@ impl Drop for Site {
             runtime.shutdown_background();
         }
     }
+}
+
+/// A folder under `$DECANT_TEST_LOGS`, so that a failure that is too rare to repeat can be traced.
+fn kept_logs(scratch: &Scratch) -> Option<PathBuf> {
+    let root = PathBuf::from(env::var_os("DECANT_TEST_LOGS")?);
+    let test = env::var("NEXTEST_TEST_NAME").ok().or(thread::current().name().map(String::from))?;
+    Some(root.join(test).join(scratch.path.file_name()?))
 }
 
 /// Tries again and again until it works, or returns the last error once `patience` is used up.
