@@ -22,7 +22,7 @@ namespace Decant
         /// <summary>Nothing is sent between two polls, so a longer pause counts only this much against a time limit.</summary>
         const double LongestPauseMs = 250;
 
-        static readonly Regex ActorName = new Regex(@"\A(?!.*[\p{Cc}\u2028\u2029])[^/]+/.+\z", RegexOptions.Singleline);
+        static readonly Regex ActorName = new Regex(@"\A(?!.*[\p{Cc}\u2028\u2029])(/[^/]+/[^/]+/)?[^/]+/.+\z", RegexOptions.Singleline);
 
         readonly Driver driver;
         readonly Func<Task<string>> renewToken;

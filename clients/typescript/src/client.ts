@@ -161,7 +161,7 @@ export class Client {
     }
     // The door would close the whole connection over a bad name.
     if (
-      !/^[^/]+\/.+$/.test(actor) ||
+      !/^(\/[^/]+\/[^/]+\/)?[^/]+\/.+$/.test(actor) ||
       /[\p{Cc}\p{Surrogate}\u2028\u2029]/u.test(actor) ||
       byteLength(actor) > 255
     ) {

@@ -27,9 +27,14 @@ export async function openActor(name) {
   if (byId("actor-name").textContent === name) draw();
 }
 
-function drawActor({ node, condition, why, quarantined, bytes, contents }) {
+function link(actor) {
+  return Object.assign(element("button", "", actor), { type: "button", onclick: () => openActor(actor) });
+}
+
+function drawActor({ actor, node, condition, why, quarantined, bytes, contents }) {
   const facts = [
     ["node", node],
+    ["beside", actor?.startsWith("/") ? link(actor.split("/").slice(3).join("/")) : null],
     ["why", why],
     ["in quarantine", quarantined],
     ["image", size(bytes)],

@@ -26,9 +26,7 @@ impl<V: Copy> RangeMap<V> {
 
     /// The entries that overlap `range`, each cut down to it, from the highest to the lowest.
     pub(crate) fn within(&self, range: Range) -> impl Iterator<Item = (Range, V)> {
-        self.overlapping(range).map(move |(found, value)| {
-            (Range { first: found.first.max(range.first), last: found.last.min(range.last) }, value)
-        })
+        self.overlapping(range).map(move |(found, value)| (found.overlap(range), value))
     }
 
     /// Gives all of `range` this value, whatever it had.

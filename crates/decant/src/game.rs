@@ -43,14 +43,15 @@ impl Game {
     ///
     /// # Panics
     ///
-    /// If its [`KIND`](Actor::KIND) is taken, empty, has a slash or begins with `decant.`, if two of its messages share a
+    /// If its [`KIND`](Actor::KIND) is taken, empty, has a slash after its start or begins with `decant.`, if two of its messages share a
     /// name, or if its [`VERSION`](Actor::VERSION) is above the game's.
     #[track_caller]
     pub fn actor<A: Actor>(mut self) -> Self {
         // The node's own check doesn't see a flag that only the game's crate is compiled with.
         const { assert!(A::UNWINDS, "a game can't be built with `panic = \"abort\"`") };
         let kind = A::KIND;
-        assert!(!kind.is_empty() && !kind.contains('/'), "{kind:?} is empty or has a slash");
+        let word = kind.strip_prefix('/').unwrap_or(kind);
+        assert!(!word.is_empty() && !word.contains('/'), "{kind:?} is empty or has a slash");
         assert!(!kind.starts_with(Address::RESERVED), "{kind:?} begins as Decant's own kinds do");
         assert!(
             A::VERSION <= self.version,

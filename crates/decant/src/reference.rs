@@ -21,6 +21,21 @@ impl<A: Actor> Ref<A> {
         let address = format!("{}/{key}", A::KIND).parse().ok()?;
         Some(Self { address, kind: PhantomData })
     }
+
+    /// Names a member of the group of `other`, unless the name is empty, has a slash or is too long.
+    pub fn beside<B>(other: &Ref<B>, name: impl fmt::Display) -> Option<Self> {
+        const {
+            assert!(matches!(A::KIND.as_bytes(), [b'/', ..]), "a member's KIND begins with a slash")
+        };
+        let name = Some(name.to_string()).filter(|it| !it.contains('/'))?;
+        Self::new(format_args!("{name}/{}", other.address.group()))
+    }
+
+    /// The anchor of this actor's group, if that is an `A`.
+    pub(crate) fn anchor_of(actor: &Address) -> Option<Self> {
+        let address = actor.anchor();
+        (address.kind() == A::KIND).then_some(Self { address, kind: PhantomData })
+    }
 }
 
 impl<A> Ref<A> {
@@ -32,6 +47,11 @@ impl<A> Ref<A> {
     /// Its key, such as `7`.
     pub fn key(&self) -> &str {
         self.address.key()
+    }
+
+    /// The actor that it lives [beside](Actor::beside), if that is a `B`.
+    pub fn anchor<B: Actor>(&self) -> Option<Ref<B>> {
+        Ref::anchor_of(&self.address)
     }
 }
 

@@ -1,10 +1,13 @@
 //! The name of an actor.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{cell::Cell, fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 /// The name of an actor: its kind and a key, written `room/7`.
+///
+/// A kind that begins with a slash is a kind of *members*. A member's key is its own name and then the address of
+/// its *anchor*, as in `/seat/ada/room/7`. An anchor and its members are a *group*, which is always on one node.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Address(Arc<str>);
@@ -12,10 +15,14 @@ pub struct Address(Arc<str>);
 /// The text is not an [`Address`].
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "an actor is named KIND/KEY, such as room/7, in at most {} bytes and with no control character",
+    "an actor is named KIND/KEY, such as room/7, or /KIND/NAME/ANCHOR, such as /seat/ada/room/7, in at most {} bytes and with no control character",
     Address::MAX_BYTES
 )]
 pub struct AddressError;
+
+thread_local! {
+    static REFUSES_MEMBERS: Cell<bool> = const { Cell::new(false) };
+}
 
 impl Address {
     /// The longest address.
@@ -29,14 +36,47 @@ impl Address {
         [kind, "/", key].concat().parse()
     }
 
-    /// The part before the first slash.
+    /// Such as `room`, or `/seat`.
     pub fn kind(&self) -> &str {
-        self.0.split_once('/').map_or("", |(kind, _)| kind)
+        kind_and_key(&self.0).unwrap_or_default().0
     }
 
-    /// The part after the first slash.
+    /// All that follows the kind and its slash.
     pub fn key(&self) -> &str {
-        self.0.split_once('/').map_or("", |(_, key)| key)
+        kind_and_key(&self.0).unwrap_or_default().1
+    }
+
+    /// Whether the actor lives beside an anchor.
+    pub fn is_member(&self) -> bool {
+        self.0.starts_with('/')
+    }
+
+    /// A member's key without its anchor, and any other actor's whole key.
+    pub fn name(&self) -> &str {
+        self.name_and_anchor().map_or(self.key(), |(name, _)| name)
+    }
+
+    /// The address of a member's anchor, and any other actor's own.
+    pub fn anchor(&self) -> Self {
+        Self(self.group().into())
+    }
+
+    /// The same as text, which is equal for all actors of a group.
+    pub fn group(&self) -> &str {
+        self.name_and_anchor().map_or(&self.0, |(_, anchor)| anchor)
+    }
+
+    fn name_and_anchor(&self) -> Option<(&str, &str)> {
+        self.is_member().then(|| self.key().split_once('/'))?
+    }
+
+    /// Runs code for which no text is a member's address, as in the releases before groups. It must not panic.
+    #[doc(hidden)]
+    pub fn without_members<T>(code: impl FnOnce() -> T) -> T {
+        let outer = REFUSES_MEMBERS.replace(true);
+        let result = code();
+        REFUSES_MEMBERS.set(outer);
+        result
     }
 
     /// The whole address.
@@ -49,13 +89,29 @@ impl FromStr for Address {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
-        let (kind, key) = text.split_once('/').ok_or(AddressError)?;
-        let fits = !kind.is_empty() && !key.is_empty() && text.len() <= Self::MAX_BYTES;
-        if !fits || text.contains(breaks_lines) {
+        let key = match text.strip_prefix('/') {
+            None => after_word(text),
+            Some(_) if REFUSES_MEMBERS.get() => None,
+            // The kind, the name, and the anchor's kind.
+            Some(member) => after_word(member).and_then(after_word).and_then(after_word),
+        };
+        if key.is_none() || text.len() > Self::MAX_BYTES || text.contains(breaks_lines) {
             return Err(AddressError);
         }
         Ok(Self(text.into()))
     }
+}
+
+/// Splits the text at the first slash that it doesn't begin with.
+fn kind_and_key(text: &str) -> Option<(&str, &str)> {
+    let slash = 1 + text.bytes().skip(1).position(|byte| byte == b'/')?;
+    Some((&text[..slash], &text[slash + 1..]))
+}
+
+/// What follows the first slash, if there is something on both sides of that.
+fn after_word(text: &str) -> Option<&str> {
+    let (word, rest) = text.split_once('/')?;
+    (!word.is_empty() && !rest.is_empty()).then_some(rest)
 }
 
 /// Addresses are chosen by players and shown in logs and terminals, where these would forge lines.
@@ -81,4 +137,17 @@ impl fmt::Debug for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)
     }
+}
+
+#[test]
+fn a_members_address_names_its_anchor() {
+    let parts = |it: &Address| [it.kind(), it.key(), it.name(), it.group()].map(str::to_owned);
+    let parts = |text: &str| text.parse().map(|it| parts(&it));
+    assert_eq!(parts("é/7/a").unwrap(), ["é", "7/a", "7/a", "é/7/a"]);
+    assert_eq!(parts("/seat/ada/room//7").unwrap(), ["/seat", "ada/room//7", "ada", "room//7"]);
+    for text in ["/", "/a/b", "/a/b/c", "/a/b/c/", "//b/c/d", "/a//c/d", "/a/b//seat/ada/room/7"] {
+        assert_eq!(parts(text), Err(AddressError), "{text}");
+    }
+    assert!(Address::without_members(|| parts("/a/b/c/d").is_err() && parts("c/d").is_ok()));
+    assert!(parts("/a/b/c/d").is_ok());
 }

@@ -8,6 +8,8 @@ use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorSummary, ListRequest},
     quoting::for_a_shell,
 };
+use decant_core::ids::Range;
+use decant_wire::Address;
 use indicatif::HumanBytes;
 use serde_json::json;
 
@@ -59,6 +61,9 @@ pub(crate) struct One {
 
 #[derive(Args)]
 pub(crate) struct List {
+    /// Only the group of this actor: its anchor and all members
+    #[arg(long, value_name = "ACTOR")]
+    beside: Option<Address>,
     /// Only those that are halted, or wait for a version of the game
     #[arg(long)]
     stopped: bool,
@@ -115,10 +120,16 @@ pub(super) fn still_in_quarantine(actor: impl std::fmt::Display, done: &str) -> 
 impl List {
     /// Prints each page as it comes, since there may be millions of actors.
     async fn run(self, node: &Client, output: Output) -> Result<(), Failure> {
-        let request = ListRequest { stopped: self.stopped, ..ListRequest::default() };
+        let ids = match &self.beside {
+            Some(actor) => Range::group(node.status().await?.address_key.id_of(actor)),
+            None => Range::ALL,
+        };
+        let request = ListRequest { from: ids.first, stopped: self.stopped, parked: false };
         let (mut pages, mut is_empty) = (Pages::new(node, request), true);
         while let Some(page) = pages.next().await? {
-            let wanted: Vec<_> = page.iter().filter(|it| self.wants(it)).collect();
+            let wanted: Vec<_> =
+                page.iter().filter(|it| ids.contains(it.id) && self.wants(it)).collect();
+            pages.next.take_if(|it| it.from > ids.last);
             is_empty &= wanted.is_empty();
             if !output.rows(&wanted, |it| line(it)) {
                 return Ok(());

@@ -27,12 +27,13 @@ impl Where {
 }
 
 fn line(Location { actor, node, generation }: &Location) -> String {
-    format!("{actor}\ton {node}\tat generation {}", generation.0)
+    let beside = if actor.is_member() { format!("\tbeside {}", actor.group()) } else { "".into() };
+    format!("{actor}\ton {node}\tat generation {generation}{beside}")
 }
 
 #[derive(Args)]
 pub(crate) struct Move {
-    /// Such as room/7
+    /// Such as room/7. Its whole group goes along
     actor: Address,
     /// The name of the node that is to run it
     to: String,

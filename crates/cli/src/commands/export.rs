@@ -162,8 +162,7 @@ impl Reading<'_> {
                 let pairs = owned[&node.identity.id]
                     .iter()
                     .flat_map(|it| left.iter().map(move |other| (it, other)));
-                let common = pairs
-                    .map(|(a, b)| Range { first: a.first.max(b.first), last: a.last.min(b.last) });
+                let common = pairs.map(|(a, b)| a.overlap(*b));
                 Vec::from_iter(common.filter(|it| it.first <= it.last))
             };
             let mut shares = Vec::from_iter(nodes.iter().map(share));

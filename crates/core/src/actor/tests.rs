@@ -475,6 +475,7 @@ fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
         mail: Vec::new(),
         report: None,
         terms: super::Terms {
+            is_group_full: false,
             steady_time: WallTime(0),
             version: crate::version::Version::NEWEST,
             room_in_the_log: usize::MAX,

@@ -96,6 +96,11 @@ impl Identity {
         owner.kinds.iter().all(|(kind, theirs)| self.kinds.get(kind) >= Some(theirs))
     }
 
+    /// Whether its game has a kind of [members](decant_wire::Address).
+    pub fn has_groups(&self) -> bool {
+        self.kinds.keys().any(|kind| kind.starts_with('/'))
+    }
+
     /// Whether the two nodes can run the same actors.
     pub fn is_alike(&self, other: &Self) -> bool {
         self.build == other.build && self.kinds == other.kinds

@@ -1,17 +1,20 @@
-//! The limit on the actors that one subject's joins, and a player's calls, may create.
+//! The limits on the actors that one subject's joins, and a player's calls, may create, and on those of one group.
 //!
-//! The owner of the actor applies it, since only the owner knows that an address is new. So it
+//! The owner of the actor applies them, since only the owner knows that an address is new. So the first
 //! holds for each node, however many gateways the subject goes through.
 
 use std::time::Duration;
 
 use decant_wire::{Code, Failure};
 
+use super::Host;
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::calls::DEDUPLICATOR;
 use crate::api::game::{Call, Game, Sender};
 use crate::api::operator::Notice;
+use crate::api::tuning::limits::{MAX_GROUP, MAX_GROUP_WITH_TOMBSTONES};
 use crate::context::Context;
+use crate::ids::{ActorId, Range};
 use crate::mail::{Content, Envelope, Mail, Outgoing};
 
 #[derive(Default)]
@@ -55,5 +58,20 @@ impl NewActors {
             cx.notice(Notice::Refused(Refused::NewActors));
         }
         has_room
+    }
+}
+
+impl Host {
+    /// Whether this tombstone's group has no room for one more. Those that are in a visit may be starting, and count.
+    pub(super) fn is_group_full(&self, id: ActorId) -> bool {
+        let (actors, group) = (&self.actors, Range::group(id));
+        let awake = actors.ids(group).take(MAX_GROUP_WITH_TOMBSTONES).count();
+        let stored = self.storage.catalog().count(group);
+        if awake + stored <= MAX_GROUP || awake.max(stored) >= MAX_GROUP_WITH_TOMBSTONES {
+            return awake + stored > MAX_GROUP;
+        }
+        let rests = |it: &&ActorId| actors.get(**it).is_some_and(|it| !it.state().is_in_a_visit());
+        let ended = actors.tombstones().range(group.ids()).filter(rests).count() as u64;
+        self.count_in(group) >= MAX_GROUP as u64 + ended + actors.agenda.sleeping_tombstones(group)
     }
 }

@@ -90,6 +90,9 @@ impl Host {
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger(cx);
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config, &self.setup);
+        let may_start =
+            self.actors.tombstones().contains(&id) || self.actors.agenda.sweeps_slept(id).is_some();
+        let is_group_full = may_start && self.is_group_full(id);
         let sweeps_slept = self.actors.agenda.take_sweeps_slept(id);
         let report = self.actors.spare.report();
         let slot = self.actors.enter(id, State::Visited);
@@ -116,6 +119,7 @@ impl Host {
                 steady_time: cx.clock.steady_time(),
                 version: cx.view.version(),
                 was_taken_back: slot.was_taken_back,
+                is_group_full,
                 room_for_letters,
                 room_to_linger,
                 room_in_the_log: cx.config.burst_bytes().min(LARGE_BYTES) / 2,

@@ -8,7 +8,7 @@ use crate::ids::{ActorId, Range};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Profile {
-    /// The actors that are hot or large.
+    /// The groups that are hot or large, each by one of its actors.
     heavy: Vec<(ActorId, Load)>,
     /// The load of all other actors, which is taken to be even within each range.
     rest: Vec<(Range, Load)>,
@@ -39,8 +39,7 @@ impl Profile {
     pub(crate) fn load_in(&self, range: Range) -> Load {
         let width = |range: Range| (range.last.0 - range.first.0) as f64 + 1.0;
         let rest = self.rest.iter().filter(|(it, _)| it.overlaps(range)).map(|&(it, load)| {
-            let both = Range { first: it.first.max(range.first), last: it.last.min(range.last) };
-            let part = |all: u64| (all as f64 * (width(both) / width(it))) as u64;
+            let part = |all: u64| (all as f64 * (width(it.overlap(range)) / width(it))) as u64;
             Load { cpu: part(load.cpu), bytes: part(load.bytes) }
         });
         let heavy = self.heavy_in(range).map(|(_, load)| load);

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use super::heavy::HeavyActors;
-use super::{Choice, canary, relieves};
+use super::{Choice, canary, cut_groups, relieves};
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
 use crate::api::tuning::placement::{LENIENCE, MOST_STRAYS, NOTHING, OVERSIZE, SHARE_TOLERANCE};
@@ -102,13 +102,16 @@ impl Balancer {
                 (placer::complete_at(cx, cx.config.tuning.placement.calm), HeavyActors::default());
             self.next_look = cx.now.instant;
         }
+        let may_offer = cx.is_past(self.next_offer);
+        if may_offer && let Some(choice) = cut_groups::next(cx, hosts) {
+            return Some(choice);
+        }
         if !cx.config.rebalance
             || !cx.is_past(self.calm_from)
             || cx.drains.may_go_on(cx.now.instant)
         {
             return merge(cx, hosts);
         }
-        let may_offer = cx.is_past(self.next_offer);
         if may_offer && let Some(choice) = canary::next(cx, hosts, &mut self.unwanted) {
             return Some(choice);
         }
@@ -162,7 +165,7 @@ impl Balancer {
         self.refusals = cx.config.tuning.placement.most_backoffs.min(self.refusals + 1);
         let wait = (cx.config.tuning.placement.backoff * self.refusals).mul_f64(cx.random.f64());
         self.next_offer = cx.after(wait);
-        if ended.range.first == ended.range.last {
+        if ended.range.is_one_group() {
             let now = cx.now.instant;
             cx.peers.note_failure(ended.target, Cargo::HeavyActor, now);
         }
@@ -247,7 +250,8 @@ pub(super) fn give(
         (_, larger) => larger.map(|shard| {
             let fit = (shard.range.share() / wanted).round() as usize - 1;
             let share = wanted * count.min(fit).clamp(1, Range::MOST_PARTS) as f64;
-            let last = ActorId(shard.range.first.0 + (share * u128::MAX as f64) as u128);
+            let end = ActorId(shard.range.first.0 + (share * u128::MAX as f64) as u128);
+            let last = Range::group(end).last;
             let (pieces, rest) = (
                 Range { last, ..shard.range },
                 Range { first: ActorId(last.0 + 1), ..shard.range },
@@ -265,22 +269,18 @@ fn merge(cx: &Context, hosts: &Hosts) -> Option<Choice> {
     let stale = || hosts.shards().filter(|shard| is_stale(cx, shard)).map(|shard| shard.record());
     let (low, high) =
         stale().zip(stale().skip(1)).find(|(low, high)| low.range.precedes(high.range))?;
-    let range = Range { first: low.range.first, last: high.range.last };
-    let generation = low.generation.max(high.generation).claimed();
-    Some(Choice::Reshape {
-        before: vec![low, high],
-        after: vec![ShardRecord { range, generation, ..low }],
-    })
+    Some(Choice::merge(low, high))
 }
 
 /// Sends the shard of a lone actor back to its neighbour, to be merged there, if the actor has ended. One that lives
 /// may be here on purpose, so it goes only if it is light, and one of many.
 fn return_stray(cx: &Context, hosts: &Hosts, may_offer: bool) -> Option<Choice> {
-    let lone = || hosts.shards().filter(|it| it.record().range.first == it.record().range.last);
+    let lone = || hosts.shards().filter(|it| it.record().range.is_one_group());
     let are_many = may_offer && lone().nth(MOST_STRAYS).is_some();
     let has_no_cause = |shard: &Shard| {
-        let (actor, load) = (shard.record().range.first, shard.measure.load);
-        load.cpu < HOT && !load.is_large(Load::capacity(&cx.config)) && !hosts.is_stopped(actor)
+        let (range, load) = (shard.record().range, shard.measure.load);
+        let is_stopped = hosts.stopped().any(|(actor, _)| range.contains(actor));
+        load.cpu < HOT && !load.is_large(Load::capacity(&cx.config)) && !is_stopped
     };
     let strays = lone().filter(|it| it.measure.actors == 0 || (are_many && has_no_cause(it)));
     strays.filter(|shard| is_stale(cx, shard)).find_map(|shard| {

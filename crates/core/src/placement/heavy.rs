@@ -3,13 +3,13 @@
 //! Shares of ids say nothing about a few actors that take far more CPU time or memory than the
 //! rest. One of them is moved only if that leaves its new node well below where the old one was,
 //! and the new node checks that, with all that is on its way there. So under a steady load each
-//! move evens things out, and the moves come to an end.
+//! move evens things out, and the moves come to an end. A group counts as one actor.
 
 use super::{Choice, relieves};
 use crate::api::tuning::usage::{GAIN, UNEVEN_AGAIN_FOR, UNEVEN_FOR};
 use crate::context::Context;
 use crate::hosts::Hosts;
-use crate::ids::{ActorId, NodeId, Range};
+use crate::ids::{ActorId, NodeId};
 use crate::load::{Cargo, Load};
 use crate::peer::handoff::Purpose;
 use crate::placer;
@@ -36,8 +36,8 @@ impl HeavyActors {
             return None;
         }
         let shard = hosts.shard(actor).filter(|it| it.is_idle())?.record();
-        let range = Range::only(actor);
-        if shard.range != range {
+        let range = shard.range;
+        if !range.is_one_group() {
             return Some(Choice::isolate(shard, actor));
         }
         *due = cx.after(UNEVEN_AGAIN_FOR);

@@ -37,7 +37,7 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
             _ => Some(Choice::split(shard, range.parts(range.share() / count as f64))),
         };
     }
-    let mut heavy = hosts.heavy().filter(|_| range.first != range.last);
+    let mut heavy = hosts.heavy().filter(|_| !range.is_one_group());
     match heavy.find(|(id, it)| range.contains(*id) && it.moves_alone(capacity)) {
         Some((actor, _)) => Some(Choice::isolate(shard, actor)),
         None => to_any(cx, range, load, &promised),

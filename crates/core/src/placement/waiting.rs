@@ -1,4 +1,4 @@
-//! Sends actors that wait for another build of the game to a node that runs it.
+//! Sends actors that wait for another build of the game, each with its group, to a node that runs it.
 //!
 //! A higher version of the game most likely reads more, so its nodes get such an actor whether or not they can run it. But a release
 //! may also take a field out again. So every other build gets a *trial*, which is a move that it refuses if the actor would wait there too.
@@ -26,7 +26,7 @@ pub(super) struct Trials {
 impl Trials {
     /// Hears how a move has ended, and returns whether it was a trial that its build has refused.
     pub(super) fn is_refusal(&mut self, range: Range, result: &Result<(), Objection>) -> bool {
-        let trial = self.under_way.extract_if(.., |it| it.0 == range.first).last();
+        let trial = self.under_way.extract_if(.., |it| range.contains(it.0)).last();
         let refused = trial.filter(|_| matches!(result, Err(Objection::Unfit(_))));
         self.refused.extend(refused);
         refused.is_some()
@@ -74,11 +74,12 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts, trials: &mut Trials) -> Opti
     let go_together = matches!(stopped.why, Halt::WaitsForReader(_)) && !take_all.is_empty();
     let unit = shares::move_unit(&cx.view);
     let alike = hosts.stopped().filter(|(id, it)| *id > actor && it.why == stopped.why);
-    let range = alike
+    let last = alike
         .map(|(last, _)| Range { first: actor, last })
         .take_while(|it| go_together && shard.range.contains(it.last) && it.share() <= unit)
         .last()
-        .unwrap_or(Range::only(actor));
+        .map_or(actor, |it| it.last);
+    let range = Range { last: shard.range.group_of(last).last, ..shard.range.group_of(actor) };
     if shard.range != range {
         return Some(Choice::split(shard, shard.range.around(range)));
     }

@@ -3,6 +3,7 @@
 mod backlogs;
 mod dice;
 mod early_clients;
+mod groups;
 mod handlers;
 mod jobs;
 mod limits;

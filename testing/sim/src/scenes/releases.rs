@@ -94,11 +94,7 @@ fn a_sleeper_that_wakes_on_the_old_game_goes_to_a_node_that_reads_it() {
         world.sit(SAVED)?;
         ensure!(world.owner(SAVED)? == canary, Contained, "an old node runs it");
         let ranges = world.status(canary)?.ranges;
-        ensure!(
-            ranges.iter().all(|it| it.first == it.last),
-            Contained,
-            "the canary has {ranges:?}"
-        );
+        ensure!(ranges.iter().all(|it| it.is_one_group()), Contained, "the canary has {ranges:?}");
         world.machines[canary].canary_millionths = None;
         world.stop_cleanly(canary);
         world.run_for(A_ROUND)

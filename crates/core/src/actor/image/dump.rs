@@ -121,6 +121,7 @@ impl Actor {
         } else if self.runtime.started && !replace {
             return Err(Refusal::ActorExists);
         }
+        self.runtime.check_group(run.terms).map_err(|why| Refusal::BadImport(why.reason))?;
         let time = run.time.max(self.runtime.time);
         let (state, outputs) = read(run.runner, import, time).map_err(Refusal::BadImport)?;
         if self.runtime.started || self.halt().is_some() {

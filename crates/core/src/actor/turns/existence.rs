@@ -5,20 +5,25 @@ use decant_wire::{Address, Code, Failure};
 use super::run::Run;
 use super::turn::Input;
 use crate::actor::image::runtime_state::RuntimeState;
-use crate::actor::{Actor, Setup};
+use crate::actor::{Actor, Setup, Terms};
 use crate::api::game::{Call, Sender, no_such_actor};
+use crate::api::tuning::limits::{MAX_GROUP, MAX_GROUP_WITH_TOMBSTONES};
 
 impl RuntimeState {
     /// What the game gets in place of `call`, if anything. An `Err` is the result of the turn.
     pub(in crate::actor) fn screen<'a>(
         &self,
-        setup: &Setup,
+        (setup, terms): (&Setup, &Terms),
         call: Call<'a>,
     ) -> Result<Option<Call<'a>>, Failure> {
         assert!(!(self.started && self.is_deleted_for_good), "{} has come back", self.address);
         let may_create = || !self.is_deleted_for_good && setup.game.creates(&self.address, call);
         match call {
-            _ if self.started || may_create() => Ok(Some(call)),
+            _ if self.started => Ok(Some(call)),
+            Call::Join { .. } | Call::Message { .. } if may_create() => {
+                self.check_group(terms).map(|()| Some(call))
+            }
+            _ if may_create() => Ok(Some(call)),
             // A client needs a session to send the message that creates the actor.
             Call::Join { session, client } if !self.is_deleted_for_good => {
                 Ok(Some(Call::Admit { session, client }))
@@ -37,6 +42,19 @@ impl RuntimeState {
             Call::Join { .. } | Call::Message { .. } => Err(no_such_actor()),
             _ => Ok(None),
         }
+    }
+
+    /// Fails if the actor would be one member too many.
+    pub(in crate::actor) fn check_group(&self, terms: &Terms) -> Result<(), Failure> {
+        if self.started || !terms.is_group_full || !self.address.is_member() {
+            return Ok(());
+        }
+        let group = self.address.group();
+        let reason = format!(
+            "the group of {group} is full: it has {MAX_GROUP} actors, or \
+             {MAX_GROUP_WITH_TOMBSTONES} with those that have lately ended or failed to start"
+        );
+        Err(Failure::new(Code::Limited, reason))
     }
 }
 
