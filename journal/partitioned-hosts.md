@@ -53,7 +53,7 @@ Placement used to count a shard's actors when it chose. It now has a count from 
 
 ## Several hosts in core
 
-This step is [`attempts/several-hosts.patch`](attempts/several-hosts.patch) (`git apply --3way`). It is against 7d14d85a, from before the gateways' partitions, and wasn't compiled after its last rebase. It adds about 660 lines to the product, and lets the simulator give a node up to four hosts, all on the event loop.
+This step adds about 660 lines to the product, and lets the simulator give a node up to four hosts, all on the event loop.
 It didn't lose. A second reader found no fault, but it has yet to pass the simulator's whole suite on today's code, and its cost with one host wasn't measured.
 One story failed with it, on one host: `nor_do_those_of_nodes_that_start_one_by_one_beside_a_slow_directory` counted 881 offers for its first seed, and allows 800. The cause is unknown. Before `hosts/` existed, another of its seeds counted 845, so the story is near its limit anyway.
 No story was run with several hosts.
@@ -70,7 +70,7 @@ The simulator doesn't yet show all that threads would. The hosts use the control
 
 ## What is left
 
-Paths without a crate are under `crates/core/src`. First land the patch. Each later step can land by itself.
+Paths without a crate are under `crates/core/src`. Each step can land by itself.
 
 1. **Share the other limits.** Each host now has the whole of these, so with four hosts a player could take four times as much.
 

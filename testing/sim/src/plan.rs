@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant_core::api::config::Config;
 use decant_core::api::door::{DoorId, DoorPool};
-use decant_core::api::tuning::{Tuning, credit::Credit, fleet::Fleet};
+use decant_core::api::tuning::{Tuning, credit::Credit, fleet::Fleet, hosts::Hosts};
 use decant_core::ids::AddressKey;
 use fastrand::Rng;
 
@@ -173,6 +173,11 @@ impl Plan {
             plan.config.budget_bytes = 2 << 20;
             plan.config.tuning.memory.parts_of_least_budget = pick(rng, &[64, 256, 256, 512]);
             plan.is_short_of_memory = !plan.is_gentle() && plan.lasting().is_empty();
+        }
+        let rng = &mut Rng::with_seed(seed ^ 0x686f_7374);
+        if rng.u8(..3) == 0 {
+            let longest_stall = Duration::from_micros(pick(rng, &[0, 500, 5000]));
+            plan.config.tuning.hosts = Hosts { count: rng.usize(1..=4), longest_stall };
         }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds

@@ -27,6 +27,13 @@ pub enum ActorName {
 }
 
 impl ActorName {
+    pub(crate) fn id(&self, key: crate::ids::AddressKey) -> ActorId {
+        match self {
+            Self::Address(address) => key.id_of(address),
+            Self::Id(id) => *id,
+        }
+    }
+
     pub(crate) fn in_a_sentence(&self) -> String {
         match self {
             Self::Address(address) => address.to_string(),
@@ -273,4 +280,14 @@ pub struct ActorContents {
     pub effects: usize,
     /// Its oldest parked inputs, `MAX_SHOWN_INPUTS` at most.
     pub parked: Vec<ParkedInput>,
+}
+
+impl OrderedRemedy {
+    /// The actor that it treats, if it is ordered for this one. An import goes by its dump.
+    pub(crate) fn subject(&self, named: &ActorName) -> ActorName {
+        match &self.remedy {
+            Remedy::Import(import) => ActorName::Address(import.dump.actor.clone()),
+            _ => named.clone(),
+        }
+    }
 }

@@ -1,10 +1,10 @@
 //! Checkpoints: uploading what has changed, so that the log before it is no longer needed.
 //!
 //! 1. *Cut*: a `Checkpoint` record begins a batch, and names the objects of an index.
-//! 2. The host *captures* each changed actor's image as it was at the cut.
+//! 2. Each host *captures* each changed actor's image as it was at the cut.
 //! 3. *Pack* the images, and write the index, on a worker.
 //! 4. *Upload* them. From then on, a recovery may start at the cut.
-//! 5. The host *notes* each actor's new place in its catalog.
+//! 5. Each host *notes* each actor's new place in its catalog.
 //!
 //! An index is a list of the log's own records. It usually holds only what has changed since the
 //! last one, in the log's order, and all of the catalog once those have grown many. It begins with a copy of its
@@ -38,12 +38,24 @@ pub(crate) struct Unstored {
     pub(crate) writes_since: Option<Instant>,
 }
 
+impl Unstored {
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self {
+            has_images: self.has_images || other.has_images,
+            has_seen_letters: self.has_seen_letters || other.has_seen_letters,
+            awaited_bytes: self.awaited_bytes + other.awaited_bytes,
+            is_starved: self.is_starved || other.is_starved,
+            writes_since: self.writes_since.into_iter().chain(other.writes_since).min(),
+        }
+    }
+}
+
 /// What a host had at a cut.
 pub(crate) struct Cut {
     /// Whether it will capture any.
     pub(crate) has_images: bool,
     /// Present if the index is to be whole.
-    pub(crate) catalog: Option<Box<Catalog>>,
+    pub(crate) catalog: Option<Catalog>,
 }
 
 #[derive(Default)]
@@ -74,17 +86,23 @@ struct UnderWay {
 }
 
 enum Step {
-    /// With its `Checkpoint` record.
-    Capturing(Vec<u8>, Base),
+    /// With its `Checkpoint` record, the images so far, and how many hosts have yet to give theirs.
+    Capturing {
+        record: Vec<u8>,
+        base: Base,
+        items: Vec<Item>,
+        hosts: usize,
+    },
     Packing,
     Uploading(Upload, Vec<(ActorId, Place)>),
-    Noting,
+    /// With how many hosts have yet to finish.
+    Noting(usize),
 }
 
 /// What an index has besides the places of the actors that are uploaded with it.
 enum Base {
     Changes(Vec<u8>),
-    Whole(Box<Catalog>),
+    Whole(Vec<Catalog>),
 }
 
 impl Checkpoints {
@@ -150,41 +168,47 @@ impl Checkpoints {
         host.has_seen_letters && cx.is_past(self.covered_until + cx.config.session_timeout / 2)
     }
 
-    /// Step 1. The log must have all that the host wrote before its cut, and nothing else.
-    pub(crate) fn cut(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        Cut { has_images, catalog }: Cut,
-    ) {
-        let is_whole = catalog.is_some();
-        let has_changes = has_images || is_whole || !self.changes.is_empty();
+    /// Step 1. The log must have all that each host wrote before its cut, and nothing else.
+    pub(crate) fn cut(&mut self, cx: &mut Context, log: &mut Log, cuts: Vec<Cut>) {
+        let hosts = cuts.iter().filter(|it| it.has_images).count();
+        let catalogs: Option<Vec<_>> = cuts.into_iter().map(|it| it.catalog).collect();
+        let is_whole = catalogs.is_some();
+        let has_changes = hosts > 0 || is_whole || !self.changes.is_empty();
         (self.last_cut, self.due_since) = (cx.now.instant, None);
         self.is_index_lost &= !is_whole;
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let checkpoint = log.next_checkpoint();
         let index = ObjectId { written, writer: cx.me.id, checkpoint, part: 0 };
         let kept = self.index.iter().filter(|_| !is_whole).map(|(object, _)| *object);
-        let (batch, record) = log.cut(kept.chain(has_changes.then_some(index)).collect());
+        let (batch, record) = log.cut(cx, kept.chain(has_changes.then_some(index)).collect());
         let changes = Base::Changes(std::mem::take(&mut self.changes));
         let step = match has_changes {
-            true => Step::Capturing(record, catalog.map_or(changes, Base::Whole)),
+            true => Step::Capturing {
+                record,
+                base: catalogs.map_or(changes, Base::Whole),
+                items: Vec::new(),
+                hosts,
+            },
             false => Step::Uploading(Upload::new(Vec::new()), Vec::new()),
         };
         self.under_way = Some(UnderWay { batch, index, is_whole, objects: Vec::new(), step });
-        if has_changes && !has_images {
+        if has_changes && hosts == 0 {
             self.take_images(cx, Vec::new());
         }
         cx.wake_now();
     }
 
-    /// Step 3.
-    pub(crate) fn take_images(&mut self, cx: &mut Context, items: Vec<Item>) {
+    /// Takes one host's images. With the last ones, step 3 begins.
+    pub(crate) fn take_images(&mut self, cx: &mut Context, more: Vec<Item>) {
         let under_way = self.under_way.as_mut().expect("images come after a cut");
-        let Step::Capturing(record, base) = std::mem::replace(&mut under_way.step, Step::Packing)
-        else {
-            unreachable!("images come once");
+        let step = std::mem::replace(&mut under_way.step, Step::Packing);
+        let Step::Capturing { record, base, mut items, hosts } = step else {
+            unreachable!("each host's images come once");
         };
+        items.extend(more);
+        if hosts > 1 {
+            return under_way.step = Step::Capturing { record, base, items, hosts: hosts - 1 };
+        }
         let index = under_way.index;
         cx.spawn(Lane::Bulk, move |_| JobResult::Checkpoint(pack(index, record, items, base)));
     }
@@ -196,7 +220,7 @@ impl Checkpoints {
         }
     }
 
-    /// Step 4. When that ends, it returns the places for the host to note.
+    /// Step 4. When that ends, it returns the places for the hosts to note.
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
@@ -212,12 +236,15 @@ impl Checkpoints {
         }
         log.set_checkpoint(under_way.batch);
         let places = std::mem::take(places);
-        under_way.step = Step::Noting;
+        under_way.step = Step::Noting(cx.config.tuning.hosts.count);
         Some(places)
     }
 
-    /// The host has finished step 5.
+    /// A host has finished step 5.
     pub(crate) fn finish(&mut self, log: &Log) {
+        if let Some(UnderWay { step: Step::Noting(hosts @ 2..), .. }) = &mut self.under_way {
+            return *hosts -= 1;
+        }
         let Some(UnderWay { index, is_whole, objects, .. }) = self.under_way.take() else { return };
         self.covered_until = self.covered_until.max(self.last_cut);
         let (new_index, packs): (Vec<_>, Vec<_>) =
@@ -232,8 +259,11 @@ impl Checkpoints {
 fn pack(index: ObjectId, mut records: Vec<u8>, mut items: Vec<Item>, base: Base) -> Packed {
     match base {
         Base::Changes(changes) => records.extend(changes),
-        Base::Whole(catalog) => {
-            let stored = catalog.within(Range::ALL).map(|(id, place)| Record::Stored(id, place));
+        Base::Whole(catalogs) => {
+            let stored = catalogs
+                .iter()
+                .flat_map(|it| it.within(Range::ALL))
+                .map(|(id, place)| Record::Stored(id, place));
             stored.for_each(|record| encode_into(&mut records, &record));
         }
     }

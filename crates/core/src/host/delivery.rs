@@ -312,7 +312,7 @@ mod tests {
         let mut now = Now { instant: Instant(1), wall: WallTime(1) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
         let (mut host, log) = (
-            Host::new(crate::host::first_setup(cx, Arc::new(NoGame)).into()),
+            Host::new(crate::host::first_setup(cx, Arc::new(NoGame)).into(), Default::default()),
             &mut Journal::default(),
         );
         cx.clock.set(now.wall);
@@ -334,7 +334,7 @@ mod tests {
         let now = Now { instant: Instant(1), wall: WallTime(0) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
         let (mut host, log) = (
-            Host::new(crate::host::first_setup(cx, Arc::new(NoGame)).into()),
+            Host::new(crate::host::first_setup(cx, Arc::new(NoGame)).into(), Default::default()),
             &mut Journal::default(),
         );
         let name = "x".repeat(100);

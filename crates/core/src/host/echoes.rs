@@ -64,7 +64,7 @@ impl Echoes {
         for (&node, watched) in &mut self.nodes {
             if watched.awaited.is_none() && std::mem::take(&mut watched.is_wanted) {
                 self.rounds += 1;
-                watched.awaited = Some((Round(self.rounds), cx.now.instant, 0));
+                watched.awaited = Some((Round(cx.host.mark(self.rounds)), cx.now.instant, 0));
             }
             let Some((round, _, ticks)) = &mut watched.awaited else { continue };
             if resend::is_due(*ticks) && !cx.view.is_dead(node) {

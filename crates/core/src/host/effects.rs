@@ -126,12 +126,17 @@ impl Effects {
 }
 
 impl Host {
+    /// Another host of this node has the actor's shard, or posts the result.
+    pub(crate) fn forget_effect(&mut self, cx: &Context, key: Key) {
+        self.effects.started.entry(key).and_modify(|until| *until = cx.after(TICK));
+    }
+
     /// Posts the `result` of an effect that has ended here.
     pub(crate) fn finish_effect(&mut self, cx: &mut Context, key: Key, result: Mail) {
         let (Effects { started, awaited }, (actor, _)) = (&mut self.effects, key);
         let Some(shard) = self.shards.get(actor) else {
             // The result has yet to cross the link.
-            started.entry(key).and_modify(|until| *until = cx.after(TICK));
+            self.forget_effect(cx, key);
             return cx.post(actor, result);
         };
         started.remove(&key);

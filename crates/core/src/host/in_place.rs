@@ -1,18 +1,17 @@
 //! Sweeps, confirmations and digests, which an idle actor mostly takes without a visit.
 
-use super::{Host, Journal};
+use super::{Host, HostReport, Journal};
 use crate::actor::Ageing;
 use crate::api::tuning::actors::DIGEST_PATIENCE;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId};
 use crate::mail::{Envelope, IdleChannel, Outgoing};
-use crate::peer::{Announcement, Round, Traffic};
 use crate::time::Instant;
 
 /// A gateway's digest, which is compared with the sessions one channel after the other.
 pub(super) struct Digest {
     gateway: NodeId,
-    round: Round,
+    number: u64,
     channels: Vec<IdleChannel>,
     /// How many have been compared, and the places of those that must attach all the same.
     compared: usize,
@@ -81,18 +80,17 @@ impl Host {
     pub(crate) fn take_digest(
         &mut self,
         cx: &Context,
-        (gateway, round): (NodeId, Round),
+        (number, gateway): (u64, NodeId),
         channels: Vec<IdleChannel>,
     ) {
         let (compared, others, patient_until) = (0, Vec::new(), cx.after(DIGEST_PATIENCE));
-        self.digests.push(Digest { gateway, round, channels, compared, others, patient_until });
+        self.digests.push(Digest { gateway, number, channels, compared, others, patient_until });
     }
 
-    pub(super) fn answer_digests(&mut self, cx: &mut Context, log: &Journal) {
+    pub(super) fn answer_digests(&mut self, cx: &Context, log: &mut Journal) {
         for mut digest in std::mem::take(&mut self.digests) {
             if self.compare(cx, log, &mut digest) {
-                let answer = Announcement::Digested(digest.round, digest.others);
-                cx.send(digest.gateway, Traffic::Announcement(answer));
+                log.report(HostReport::Compared(digest.number, digest.others));
             } else {
                 self.digests.push(digest);
             }

@@ -27,9 +27,21 @@ pub(crate) struct Journal {
     reports: Vec<HostReport>,
     held_reports: Vec<(ChunkNumber, HostReport)>,
     log: LogStatus,
+    /// The size of all chunks that were taken, and how many hosts besides this one share the log.
+    taken_bytes: usize,
+    other_hosts: usize,
 }
 
 impl Journal {
+    pub(crate) fn one_of(hosts: usize) -> Self {
+        Self { other_hosts: hosts - 1, ..Self::default() }
+    }
+
+    /// What the log may have got since its status. Each other host may have written as much as this one.
+    fn unseen_bytes(&self) -> usize {
+        (self.taken_bytes - self.log.taken_bytes + self.open.records.len()) * (self.other_hosts + 1)
+    }
+
     pub(crate) fn is_open(&self) -> bool {
         self.log.is_open
     }
@@ -51,12 +63,12 @@ impl Journal {
     }
 
     pub(crate) fn uncommitted_bytes(&self) -> usize {
-        self.log.uncommitted_bytes + self.open.records.len()
+        self.log.uncommitted_bytes + self.unseen_bytes()
     }
 
     /// The size of the batch that the open chunk would now be part of.
     fn batch_bytes(&self) -> usize {
-        self.log.open_bytes + self.open.records.len()
+        self.log.open_bytes + self.unseen_bytes()
     }
 
     pub(crate) fn has_room(&self) -> bool {
@@ -82,7 +94,7 @@ impl Journal {
     }
 
     pub(crate) fn lacks_disk_room(&self) -> bool {
-        self.log.disk_room.is_some_and(|room| room < self.open.records.len() as i64)
+        self.log.disk_room.is_some_and(|room| room < self.unseen_bytes() as i64)
     }
 
     /// Whether even the reserve for turns that have begun is used up.
@@ -149,6 +161,7 @@ impl Journal {
     pub(crate) fn take_chunk(&mut self) -> Option<(ChunkNumber, &mut Chunk)> {
         std::mem::take(&mut self.is_wanted).then(|| {
             self.taken = self.open_chunk();
+            self.taken_bytes += self.open.records.len();
             (self.taken, &mut self.open)
         })
     }

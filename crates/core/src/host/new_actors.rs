@@ -8,7 +8,8 @@ use std::time::Duration;
 use decant_wire::{Code, Failure};
 
 use super::Host;
-use crate::api::access::{Buckets, Rate, Refused, SubjectId};
+use super::rates::Debts;
+use crate::api::access::{Rate, Refused, SubjectId};
 use crate::api::calls::DEDUPLICATOR;
 use crate::api::game::{Call, Game, Sender};
 use crate::api::operator::Notice;
@@ -17,8 +18,7 @@ use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::mail::{Content, Envelope, Mail, Outgoing};
 
-#[derive(Default)]
-pub(super) struct NewActors(Buckets);
+pub(super) struct NewActors(pub(super) Debts);
 
 impl NewActors {
     /// Counts mail that would create an actor. Returns the answer to its sender if it may not.
@@ -53,7 +53,8 @@ impl NewActors {
     fn try_count(&mut self, cx: &mut Context, subject: &str, is_backend: bool) -> bool {
         let amount = cx.config.access.of(is_backend).new_actors_per_hour;
         let rate = Rate { amount, per: Duration::from_secs(3600) };
-        let has_room = self.0.try_take(SubjectId::of(subject), 1, rate, cx.now.instant);
+        let has_room =
+            self.0.lock().new_actors.try_take(SubjectId::of(subject), 1, rate, cx.now.instant);
         if !has_room {
             cx.notice(Notice::Refused(Refused::NewActors));
         }

@@ -198,8 +198,8 @@ impl Doubt {
                     nodes.extend(cx.view.living().map(|node| (node, Instant::NEVER)));
                 }
                 let has_ended = nodes.is_empty();
-                announce(cx, Round(*rounds), &self.subject, &nodes);
-                self.step = Step::Announced(Round(*rounds), nodes, 0);
+                announce(cx, Round(cx.host.mark(*rounds)), &self.subject, &nodes);
+                self.step = Step::Announced(Round(cx.host.mark(*rounds)), nodes, 0);
                 return has_ended;
             }
             Step::Settling(_) | Step::Waiting(_) => {}

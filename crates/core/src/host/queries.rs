@@ -3,7 +3,7 @@
 use super::actors::{Obstacle, Slot};
 use super::shard::Gate;
 use super::shard::Shard;
-use super::{Host, HostReport, Journal, Measure, Summary, Survey};
+use super::{Host, HostReport, Journal, Measure, Patients, Summary, Survey};
 use crate::api::operator::MemoryAudit;
 use crate::checkpoints::Unstored;
 use crate::context::Context;
@@ -27,8 +27,6 @@ impl Host {
             awake: self.awake_count(),
             actors: self.actor_count(),
             tombstones: tombstones + self.actors.agenda.sleeping_tombstones(Range::ALL),
-            stopped: self.actors.all_stopped(),
-            treated: self.being_treated().collect(),
             expects_turns: self.scheduler.expects_results(),
             runs_effects: self.effects.hold_up_a_drain(),
             has_caught_up: self.saves_all_for_good && self.caught_up_by.is_some(),
@@ -38,6 +36,10 @@ impl Host {
                 ..self.storage.unstored(cx, &self.actors)
             },
         }
+    }
+
+    pub(crate) fn patients(&self) -> Patients {
+        Patients { stopped: self.actors.all_stopped(), treated: self.being_treated().collect() }
     }
 
     /// The handoffs add their part.
@@ -51,7 +53,7 @@ impl Host {
             memory: self.storage.memory_status(cx, &self.actors),
             cpu_us: self.census.cpu_us,
             hottest: self.census.hottest.clone(),
-            top_actors: self.census.ranking.actors(),
+            ranking: self.census.ranking.clone(),
             overloaded: overloaded.filter_map(|slot| slot.address.clone()).collect(),
             backlog: self.backlog(),
             parked: self.parked().fold((0, 0), add),
@@ -172,7 +174,7 @@ impl Host {
     }
 
     pub(crate) fn audit_memory(&self) -> MemoryAudit {
-        let counted_bytes = self.storage.used_bytes(&self.actors);
+        let counted_bytes = self.storage.own_bytes(&self.actors);
         let fetching = self.actors.blocked_by(Obstacle::Fetching);
         let size = |id| Some((id, self.actors.get(id).filter(|it| it.has_reserved())?.weight()));
         MemoryAudit {

@@ -4,7 +4,7 @@ use crate::api::observed::ActorUse;
 use crate::api::tuning::usage::RANKED_ACTORS;
 
 /// One list for each measure, in descending order.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Ranking([Vec<ActorUse>; ActorUse::MEASURES.len()]);
 
 impl Ranking {

@@ -6,7 +6,7 @@
 //! and effects are.
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
@@ -19,14 +19,30 @@ use crate::api::tuning::credit::{GATEWAYS_PER_PLAYER, QUOTAS_PER_NODE_BYTES, QUO
 use crate::api::tuning::usage::PLAYERS_PER_SUM;
 use crate::context::Context;
 
+/// A clone is the same buckets, for another host.
+#[derive(Clone, Default)]
+pub(super) struct Debts(Arc<Mutex<PlayersBuckets>>);
+
 #[derive(Default)]
-pub(super) struct Rates {
+pub(super) struct PlayersBuckets {
     messages: Buckets,
     bytes: Buckets,
     /// No gateway counts those of a player that has hung up.
     answer_bytes: Buckets,
     /// What timers deliver at the actors that are one player's alone.
     solo: Buckets,
+    pub(super) new_actors: Buckets,
+}
+
+impl Debts {
+    pub(super) fn lock(&self) -> MutexGuard<'_, PlayersBuckets> {
+        self.0.lock().expect("a host that panics ends its node")
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Rates {
+    debts: Debts,
     /// The open sessions that this sweep has found so far, and the weight of the quotas.
     sessions: Vec<(SubjectId, usize)>,
     quotas: Vec<(SubjectId, usize)>,
@@ -55,11 +71,16 @@ pub(super) fn quotas_of(actor: &Actor) -> impl Iterator<Item = (SubjectId, usize
 }
 
 impl Rates {
+    pub(super) fn new(debts: Debts) -> Self {
+        Self { debts, ..Self::default() }
+    }
+
     pub(super) fn charge(&mut self, cx: &mut Context, report: &mut Report) {
         let ([message_rate, byte_rate, answer_rate], now) = (rates(cx), cx.now.instant);
+        let mut buckets = self.debts.lock();
         if let Some(((player, bytes), actor)) = report.solo.zip(report.actor.as_mut()) {
             let rate = Rate::per_second(cx.config.access.player.delivered_bytes_per_second);
-            let debt = self.solo.take(player, bytes as u64, rate, now);
+            let debt = buckets.solo.take(player, bytes as u64, rate, now);
             if !debt.is_zero() {
                 // A quiet actor waits no longer than if all the player's sessions got as much.
                 let seconds = bytes as f64 * most_sessions(cx) as f64 / rate.amount as f64;
@@ -69,10 +90,10 @@ impl Rates {
         }
         for &(player, Used { messages, bytes, answer_bytes }) in &report.players {
             let debts = [
-                (self.messages.take(player, messages, message_rate, now), Refused::Messages),
-                (self.bytes.take(player, bytes, byte_rate, now), Refused::Bytes),
+                (buckets.messages.take(player, messages, message_rate, now), Refused::Messages),
+                (buckets.bytes.take(player, bytes, byte_rate, now), Refused::Bytes),
                 (
-                    self.answer_bytes.take(player, answer_bytes, answer_rate, now),
+                    buckets.answer_bytes.take(player, answer_bytes, answer_rate, now),
                     Refused::DeliveredBytes,
                 ),
             ];
@@ -83,6 +104,7 @@ impl Rates {
                 cx.notice(Notice::Refused(what));
             }
         }
+        drop(buckets);
         self.count_sessions(report.sessions.iter().copied());
         (0..report.refused_joins).for_each(|_| cx.notice(Notice::Refused(Refused::Sessions)));
     }
@@ -111,10 +133,11 @@ impl Rates {
     pub(super) fn tick(&mut self, cx: &Context) {
         if !self.restrained.slowed.is_empty() {
             let ([message_rate, byte_rate, answer_rate], now) = (rates(cx), cx.now.instant);
+            let buckets = self.debts.lock();
             let is_in_debt = |it: &SubjectId| {
-                self.messages.is_overdrawn(*it, message_rate, now)
-                    || self.bytes.is_overdrawn(*it, byte_rate, now)
-                    || self.answer_bytes.is_overdrawn(*it, answer_rate, now)
+                buckets.messages.is_overdrawn(*it, message_rate, now)
+                    || buckets.bytes.is_overdrawn(*it, byte_rate, now)
+                    || buckets.answer_bytes.is_overdrawn(*it, answer_rate, now)
             };
             Arc::make_mut(&mut self.restrained).slowed.retain(is_in_debt);
         }

@@ -6,8 +6,9 @@ use decant_wire::Address;
 
 use super::HeadCount;
 use super::actors::StoppedActors;
-use crate::api::observed::ActorUse;
+use super::ranking::Ranking;
 use crate::api::operator::{MemoryStatus, MoveStatus, Parked, Ticket};
+use crate::api::tuning::usage::HOTTEST;
 use crate::checkpoints::{Cut, Unstored};
 use crate::cluster::records::ShardRecord;
 use crate::ids::{ActorId, Life, MoveId, NodeId, Range};
@@ -28,6 +29,10 @@ pub(crate) enum HostReport {
     Measured(Range, Measure),
     /// The load that the last sweep has found, and the actors that are worth a move of their own.
     Swept(Load, Vec<(ActorId, Load)>),
+    /// How that load is spread, for whoever may have to recover the node.
+    Loads(Vec<(Range, Load)>),
+    /// It has compared the digest with this number, and the channels at these places must attach.
+    Compared(u64, Vec<usize>),
     /// The target has taken the offer of this shard.
     Accepted(Range),
     Ended(Ended),
@@ -77,16 +82,20 @@ pub(crate) struct InUse {
     pub(crate) unloadable: Vec<(ActorId, Extent)>,
 }
 
-/// What comes with each chunk. All of it is cheap to know.
+/// The actors that can't run, and those with an operator's remedy that has yet to take effect.
 #[derive(Default)]
+pub(crate) struct Patients {
+    pub(crate) stopped: StoppedActors,
+    pub(crate) treated: Vec<ActorId>,
+}
+
+/// What comes with each chunk. All of it is cheap to know.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Summary {
     /// The actors that are in memory, those that are here in any form, and those of them that have ended.
     pub(crate) awake: u64,
     pub(crate) actors: u64,
     pub(crate) tombstones: u64,
-    pub(crate) stopped: StoppedActors,
-    /// The actors with an operator's remedy that has yet to take effect.
-    pub(crate) treated: Vec<ActorId>,
     /// Whether more turns will be logged within a moment.
     pub(crate) expects_turns: bool,
     /// Whether switching the node off now would make an effect run again.
@@ -97,6 +106,21 @@ pub(crate) struct Summary {
     pub(crate) unstored: Unstored,
 }
 
+impl Summary {
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self {
+            awake: self.awake + other.awake,
+            actors: self.actors + other.actors,
+            tombstones: self.tombstones + other.tombstones,
+            expects_turns: self.expects_turns || other.expects_turns,
+            runs_effects: self.runs_effects || other.runs_effects,
+            has_caught_up: self.has_caught_up && other.has_caught_up,
+            next_alarm: self.next_alarm.into_iter().chain(other.next_alarm).min(),
+            unstored: self.unstored.and(other.unstored),
+        }
+    }
+}
+
 /// What only a status needs.
 pub(crate) struct Survey {
     pub(crate) head_count: HeadCount,
@@ -104,7 +128,7 @@ pub(crate) struct Survey {
     pub(crate) memory: MemoryStatus,
     pub(crate) cpu_us: u64,
     pub(crate) hottest: Vec<(Address, u64)>,
-    pub(crate) top_actors: Vec<ActorUse>,
+    pub(crate) ranking: Ranking,
     pub(crate) overloaded: BTreeSet<Address>,
     pub(crate) backlog: u64,
     /// How many actors have parked inputs, and how many inputs those are.
@@ -120,4 +144,31 @@ pub(crate) struct Survey {
     pub(crate) parked_move: Option<Parked>,
     /// What has long held up a shard that is leaving.
     pub(crate) obstacle: Option<String>,
+}
+
+impl Survey {
+    pub(crate) fn and(mut self, other: Self) -> Self {
+        self.head_count.actors += other.head_count.actors;
+        self.head_count.asleep += other.head_count.asleep;
+        self.head_count.tombstones += other.head_count.tombstones;
+        self.has_saved_all &= other.has_saved_all;
+        self.memory.waiting += other.memory.waiting;
+        self.memory.waiting_for_players += other.memory.waiting_for_players;
+        self.cpu_us += other.cpu_us;
+        self.hottest.extend(other.hottest);
+        self.hottest.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
+        self.hottest.truncate(HOTTEST);
+        other.ranking.actors().iter().for_each(|actor| self.ranking.consider(actor));
+        self.overloaded.extend(other.overloaded);
+        self.backlog += other.backlog;
+        self.parked = (self.parked.0 + other.parked.0, self.parked.1 + other.parked.1);
+        self.awaits_log |= other.awaits_log;
+        self.waking += other.waking;
+        self.unreadable_objects.extend(other.unreadable_objects);
+        self.outlived_quarantine.extend(other.outlived_quarantine);
+        self.moves.extend(other.moves);
+        self.parked_move = self.parked_move.or(other.parked_move);
+        self.obstacle = self.obstacle.or(other.obstacle);
+        self
+    }
 }

@@ -2,10 +2,13 @@
 
 use super::{HostOrder, Hosts};
 use crate::api::tuning::handoff::{RENUNCIATION_KEPT, STORE_LAG};
+use crate::api::tuning::hosts::UNITS_FOR_A_NEIGHBOUR;
+use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
+use crate::cluster::shares;
 use crate::context::Context;
 use crate::handoff::refuse;
-use crate::ids::{MoveId, NodeId, Range};
+use crate::ids::{HostNumber, MoveId, NodeId, Range};
 use crate::load::Load;
 use crate::log::Log;
 use crate::peer::handoff::{Objection, Offer, Purpose, ToTarget};
@@ -14,8 +17,10 @@ use crate::time::Instant;
 /// A move to this node, from its offer until its host is done with it.
 pub(super) struct Arrival {
     /// The record that was offered.
-    record: ShardRecord,
+    pub(super) record: ShardRecord,
+    pub(super) host: HostNumber,
     pub(super) load: Load,
+    actors: u64,
     /// Whether the shard is neither open nor given up.
     is_incoming: bool,
 }
@@ -51,8 +56,8 @@ impl Hosts {
     ) {
         if let Some(Renunciation { why, .. }) = self.renounced.get(&id) {
             refuse(cx, (from, id), why.clone());
-        } else if self.arrivals.contains_key(&id) {
-            self.order(cx, HostOrder::ToTarget(id, message));
+        } else if let Some(arrival) = self.arrivals.get(&id) {
+            self.order_one(cx, arrival.host, HostOrder::ToTarget(id, message));
         } else if let ToTarget::Offer(offer) = message {
             // A source offers a range again only once its last move is over.
             self.renounced.retain(|_, Renunciation { record, .. }| {
@@ -64,10 +69,35 @@ impl Hosts {
             if let Some(why) = no_room.or_else(|| self.objection(cx, ready, &offer)) {
                 return refuse(cx, (from, id), why);
             }
-            let Offer { record, load, .. } = *offer;
-            self.arrivals.insert(id, Arrival { record, load, is_incoming: true });
-            self.order(cx, HostOrder::Arrive(id, from, offer));
+            let Offer { record, load, actors, .. } = *offer;
+            let host = self.choose_host(cx, &offer);
+            let expected = self.incoming().filter(|it| it.host != host).map(|it| it.actors);
+            let awake = self.summary().awake - self.members[host.index()].reported.summary.awake;
+            let elsewhere = expected.fold(awake, u64::saturating_add);
+            self.arrivals.insert(id, Arrival { record, host, load, actors, is_incoming: true });
+            self.order_one(cx, host, HostOrder::Arrive(id, from, offer, elsewhere));
         }
+    }
+
+    /// A busy shard goes to the host with the least CPU time, and any other to the one with the least share.
+    fn choose_host(&self, cx: &Context, offer: &Offer) -> HostNumber {
+        let here = || self.shards().map(|it| (it.host, it.record().range, it.measure.load));
+        let all = || here().chain(self.incoming().map(|it| (it.host, it.record.range, it.load)));
+        let range = offer.record.range;
+        let cost = |host| {
+            let own = || all().filter(move |it| it.0 == host);
+            let is_adjacent = own().any(|it| it.1.precedes(range) || range.precedes(it.1));
+            match offer.load.cpu >= HOT {
+                true => own().map(|it| it.2.cpu as f64).sum(),
+                // A lone actor has come back to be merged.
+                false if is_adjacent && range.first == range.last => f64::MIN,
+                false => {
+                    let bonus = f64::from(is_adjacent) * UNITS_FOR_A_NEIGHBOUR;
+                    own().map(|it| it.1.share()).sum::<f64>() - bonus * shares::move_unit(&cx.view)
+                }
+            }
+        };
+        self.numbers().min_by(|a, b| cost(*a).total_cmp(&cost(*b))).expect("a node has a host")
     }
 
     /// Only the host knows whether it has room for the offer's actors.
@@ -95,6 +125,7 @@ impl Hosts {
             Purpose::Required => false,
         };
         if !ready
+            || !self.has_logged_founding()
             || cx.is_cordoned()
             || !cx.view.reachable
             || self.incoming().count() >= at_once

@@ -13,7 +13,7 @@ use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
 use crate::handoff::{Handoffs, Parts, Plan};
 use crate::host::{Host, HostReport, Journal, Queue, Survey};
-use crate::ids::{ActorId, EffectId, Generation, MoveId, NodeId, Range};
+use crate::ids::{ActorId, EffectId, Generation, HostNumber, MoveId, NodeId, Range};
 use crate::jobs::{Errand, JobResult};
 use crate::load::LoadMessage;
 use crate::log::{ChunkNumber, Commit, LogStatus, Record};
@@ -22,20 +22,27 @@ use crate::object_layout::{ObjectId, Place};
 use crate::peer::handoff::{Offer, ToSource, ToTarget};
 use crate::peer::{Round, Traffic};
 
-/// All that the rest of the node can tell a host, besides its actors' mail.
+pub(super) enum Input {
+    Mail(Envelope),
+    Done(JobId, JobResult),
+    Order(HostOrder),
+}
+
+/// All else that the rest of the node can tell a host.
+#[derive(Clone)]
 pub(crate) enum HostOrder {
     Log(LogStatus, Option<Commit>),
     /// With whether there is a reason to save real-time actors after each turn.
     Tick(bool),
     /// Save them after each turn from now on, so that a stop rewinds none.
     SaveAll,
-    Done(JobId, JobResult),
     /// A job of this actor's hangs, or else an effect.
     Hung(Option<JobId>, Address),
     Overdue(JobId),
     /// How much memory the process takes.
     Resident(u64),
-    EffectDone(ActorId, EffectId, Box<Mail>),
+    /// Only one host gets the result.
+    EffectDone(ActorId, EffectId, Option<Box<Mail>>),
 
     /// Send again the unacknowledged letters to the actors in this range.
     Reroute(Range),
@@ -49,7 +56,8 @@ pub(crate) enum HostOrder {
         is_final: bool,
     },
     Echoed(NodeId, Round),
-    Digest(NodeId, Round, Vec<IdleChannel>),
+    /// A part of the digest with this number, which this gateway has sent.
+    Digest(u64, NodeId, Vec<IdleChannel>),
 
     /// Nodes have joined, or these have died.
     Members(Vec<NodeId>),
@@ -64,7 +72,8 @@ pub(crate) enum HostOrder {
     FindEndedLives,
 
     Depart(MoveId, Range, Plan),
-    Arrive(MoveId, NodeId, Box<Offer>),
+    /// With how many awake actors the other hosts have or expect.
+    Arrive(MoveId, NodeId, Box<Offer>, u64),
     ToSource(NodeId, MoveId, ToSource),
     ToTarget(MoveId, ToTarget),
     /// Another node has seen the directory give a shard back to this one.
@@ -95,10 +104,11 @@ pub(crate) enum HostOrder {
     List(Ticket, ListRequest),
     Show(Ticket, ActorName),
     Peek(Ticket, ActorName),
-    Treat(Ticket, ActorName, Box<OrderedRemedy>),
+    Treat(Ticket, ActorName, Arc<OrderedRemedy>),
 }
 
 /// What a founder logs before the directory says that it has the first shard.
+#[derive(Clone)]
 pub(crate) enum Founding {
     /// Where the store has some actors of a backup.
     Restore(Vec<(ActorId, Place)>),
@@ -108,18 +118,29 @@ pub(crate) enum Founding {
 }
 
 pub(super) struct Partition {
+    number: HostNumber,
     pub(super) host: Host,
     handoffs: Handoffs,
     pub(super) journal: Journal,
 }
 
 impl Partition {
-    pub(super) fn new(setup: Arc<Setup>) -> Self {
-        Self { host: Host::new(setup), handoffs: Handoffs::default(), journal: Journal::default() }
+    pub(super) fn new(cx: &Context, number: HostNumber, host: Host) -> Self {
+        let journal = Journal::one_of(cx.config.tuning.hosts.count);
+        Self { number, host, handoffs: Handoffs::default(), journal }
     }
 
-    pub(super) fn receive(&mut self, cx: &mut Context, envelope: Envelope) {
-        let Self { host, handoffs, journal } = self;
+    pub(super) fn take(&mut self, cx: &mut Context, input: Input) {
+        cx.host = self.number;
+        match input {
+            Input::Mail(envelope) => self.receive(cx, envelope),
+            Input::Done(job, result) => self.take_result(cx, job, result),
+            Input::Order(order) => self.obey(cx, order),
+        }
+    }
+
+    fn receive(&mut self, cx: &mut Context, envelope: Envelope) {
+        let Self { host, handoffs, journal, .. } = self;
         let is_behind = cx.overload.is_behind(cx.now.instant) || !journal.has_lease(cx);
         if is_behind
             && (host.holds_much_mail(cx) || cx.overload.puts_mail_off(cx.now.instant))
@@ -138,8 +159,8 @@ impl Partition {
         }
     }
 
-    pub(super) fn obey(&mut self, cx: &mut Context, order: HostOrder) {
-        let Self { host, handoffs, journal: log } = self;
+    fn obey(&mut self, cx: &mut Context, order: HostOrder) {
+        let Self { host, handoffs, journal: log, .. } = self;
         match order {
             HostOrder::Log(status, commit) => log.follow(cx, status, commit),
             HostOrder::Tick(saves_all) => {
@@ -147,12 +168,12 @@ impl Partition {
                 host.tick(cx, log);
             }
             HostOrder::SaveAll => host.save_all(),
-            HostOrder::Done(job, result) => self.take_result(cx, job, result),
             HostOrder::Hung(Some(job), actor) => host.handle_hung(cx, job, &actor),
             HostOrder::Hung(None, actor) => host.handle_hung_effect(&actor),
             HostOrder::Resident(bytes) => host.note_resident(cx, bytes),
             HostOrder::Overdue(job) => host.handle_overdue(job),
-            HostOrder::EffectDone(actor, effect, result) => {
+            HostOrder::EffectDone(actor, effect, None) => host.forget_effect(cx, (actor, effect)),
+            HostOrder::EffectDone(actor, effect, Some(result)) => {
                 host.finish_effect(cx, (actor, effect), *result)
             }
 
@@ -163,8 +184,8 @@ impl Partition {
                 host.take_answer_to_announcement(cx, from, round, is_final)
             }
             HostOrder::Echoed(from, round) => host.hear_echo(cx, from, round),
-            HostOrder::Digest(from, round, channels) => {
-                host.take_digest(cx, (from, round), channels)
+            HostOrder::Digest(number, from, channels) => {
+                host.take_digest(cx, (number, from), channels)
             }
 
             HostOrder::Members(died) => host.follow_members(cx, &died),
@@ -178,8 +199,8 @@ impl Partition {
             HostOrder::FindEndedLives => host.report_ended_lives(cx, log),
 
             HostOrder::Depart(id, range, plan) => handoffs.depart(cx, host, (id, range), plan),
-            HostOrder::Arrive(id, from, offer) => {
-                handoffs.arrive(&mut Parts { cx, log, host }, id, from, *offer)
+            HostOrder::Arrive(id, from, offer, elsewhere) => {
+                handoffs.arrive(&mut Parts { cx, log, host }, (id, from), *offer, elsewhere)
             }
             HostOrder::ToSource(from, id, message) => {
                 handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message)
@@ -226,7 +247,7 @@ impl Partition {
             HostOrder::List(ticket, request) => host.list(cx, ticket, request),
             HostOrder::Show(ticket, actor) => host.show(cx, ticket, &actor),
             HostOrder::Peek(ticket, actor) => host.peek_at(cx, ticket, &actor),
-            HostOrder::Treat(ticket, actor, remedy) => host.treat(cx, ticket, &actor, *remedy),
+            HostOrder::Treat(ticket, actor, remedy) => host.treat(cx, ticket, &actor, remedy),
         }
     }
 
@@ -250,13 +271,15 @@ impl Partition {
 
     /// Starts the visits that are due, and takes the next steps of moves.
     pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) {
-        let Self { host, handoffs, journal: log } = self;
+        cx.host = self.number;
+        let Self { host, handoffs, journal: log, .. } = self;
         host.run(cx, log);
         handoffs.advance(&mut Parts { cx, log, host }, budget);
     }
 
     /// Does the work that no turn waits for, for as long as the budget lasts.
     pub(super) fn advance_upkeep(&mut self, cx: &mut Context, budget: Budget) {
+        cx.host = self.number;
         self.host.advance_upkeep(cx, &mut self.journal, budget);
         // A move may have opened a shard, whose players wait.
         self.host.run(cx, &mut self.journal);

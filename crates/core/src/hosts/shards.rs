@@ -1,4 +1,4 @@
-//! The table of this node's shards, as their host has reported them.
+//! The table of this node's shards, as their hosts have reported them.
 //!
 //! An idle shard changes only on an order, and it stops being idle as that is given. So no order can be
 //! about a shard that has gone meanwhile.
@@ -8,7 +8,7 @@ use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::handoff::Plan;
 use crate::host::{Ended, Measure, Stopped};
-use crate::ids::{ActorId, Generation, MoveId, NodeId, Range};
+use crate::ids::{ActorId, Generation, HostNumber, MoveId, NodeId, Range};
 use crate::load::Load;
 use crate::log::ChunkNumber;
 use crate::time::Instant;
@@ -16,7 +16,9 @@ use crate::time::Instant;
 #[derive(Clone, Copy)]
 pub(crate) struct Shard {
     record: ShardRecord,
-    /// The chunk with its `Hold`.
+    /// It never changes its host, and is merged only with shards of the same.
+    pub(crate) host: HostNumber,
+    /// That host's chunk with its `Hold`.
     hold: ChunkNumber,
     changed_at: Instant,
     pub(crate) measure: Measure,
@@ -38,8 +40,13 @@ enum Stage {
 }
 
 impl Shard {
-    fn new(cx: &Context, record: ShardRecord, hold: ChunkNumber, stage: Stage) -> Self {
-        Self { record, hold, changed_at: cx.now.instant, measure: Measure::default(), stage }
+    fn new(
+        cx: &Context,
+        record: ShardRecord,
+        (host, hold): (HostNumber, ChunkNumber),
+        stage: Stage,
+    ) -> Self {
+        Self { record, host, hold, changed_at: cx.now.instant, measure: Measure::default(), stage }
     }
 
     pub(crate) fn record(&self) -> ShardRecord {
@@ -87,8 +94,13 @@ impl Hosts {
         self.shards.get_mut(&range.last).expect("the shard was reported to be here")
     }
 
-    pub(super) fn note_opened(&mut self, cx: &Context, record: ShardRecord, hold: ChunkNumber) {
-        self.shards.insert(record.range.last, Shard::new(cx, record, hold, Stage::Busy));
+    pub(super) fn note_opened(
+        &mut self,
+        cx: &Context,
+        record: ShardRecord,
+        (host, hold): (HostNumber, ChunkNumber),
+    ) {
+        self.shards.insert(record.range.last, Shard::new(cx, record, (host, hold), Stage::Busy));
         self.stop_expecting(record.range);
     }
 
@@ -144,9 +156,10 @@ impl Hosts {
         before: Vec<ShardRecord>,
         after: Vec<ShardRecord>,
     ) {
+        let host = self.host_of(before[0].range.first);
         let old = before.iter().filter_map(|old| self.shards.remove(&old.range.last));
         let hold = old.map(|shard| shard.hold).max().unwrap_or_default();
-        let shard = |record| Shard::new(cx, record, hold, Stage::Reshaping);
+        let shard = |record| Shard::new(cx, record, (host, hold), Stage::Reshaping);
         self.shards.extend(after.iter().map(|it| (it.range.last, shard(*it))));
         self.order(cx, HostOrder::Reshape { before, after });
     }
@@ -192,26 +205,29 @@ impl Hosts {
 
     /// The size of the awake actors, as the last sweep has found it.
     pub(crate) fn state_bytes(&self) -> u64 {
-        self.swept.bytes
+        self.reported().map(|it| it.swept.bytes).sum()
     }
 
     /// The actors that the last sweep has found hot or large, and so worth a move of their own.
     pub(crate) fn heavy(&self) -> impl Iterator<Item = (ActorId, Load)> {
-        self.heavy.iter().copied()
+        self.reported().flat_map(|it| it.heavy.iter().copied())
     }
 
     /// The actors of this node's shards that can't run.
     pub(crate) fn stopped(&self) -> impl Iterator<Item = (ActorId, &Stopped)> {
-        let all = self.summary.stopped.iter().map(|(id, stopped)| (*id, stopped));
-        all.filter(|(id, _)| self.shard(*id).is_some())
+        let of_host = |shard: &Shard| &self.members[shard.host.index()].reported.patients.stopped;
+        let shards = self.shards().filter(move |shard| !of_host(shard).is_empty());
+        shards
+            .flat_map(move |it| of_host(it).range(it.record.range.ids()))
+            .map(|(id, it)| (*id, it))
     }
 
     pub(crate) fn is_stopped(&self, actor: ActorId) -> bool {
-        self.summary.stopped.contains_key(&actor)
+        self.reported().any(|it| it.patients.stopped.contains_key(&actor))
     }
 
     pub(crate) fn is_being_treated(&self, actor: ActorId) -> bool {
-        self.summary.treated.contains(&actor)
+        self.reported().any(|it| it.patients.treated.contains(&actor))
     }
 
     /// The shards that the log has committed. One that was handed to another node is among them,
@@ -222,9 +238,10 @@ impl Hosts {
         cx: &Context,
     ) -> impl Iterator<Item = (Range, Generation)> {
         let counts = |shard: &&Shard| {
-            let Shard { record, hold, .. } = shard;
+            let Shard { record, host, hold, .. } = shard;
             let listed = cx.view.shard(record.range.first).map(|it| it.generation);
-            !self.uncommitted.contains(*hold) && listed <= Some(record.generation.claimed())
+            !self.members[host.index()].uncommitted.contains(*hold)
+                && listed <= Some(record.generation.claimed())
         };
         self.shards().filter(counts).map(|shard| (shard.record.range, shard.record.generation))
     }

@@ -37,9 +37,11 @@ impl Chunk {
     }
 }
 
-/// The log, as it was once it had taken a host's last chunk.
+/// The log, as it was once it had taken some of a host's chunks.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LogStatus {
+    /// The size of all those.
+    pub(crate) taken_bytes: usize,
     pub(crate) is_open: bool,
     pub(crate) lease_until: Instant,
     /// When the oldest batch will have waited for too long.
@@ -54,6 +56,7 @@ pub(crate) struct LogStatus {
 }
 
 /// The log has committed a host's chunks up to this one.
+#[derive(Clone)]
 pub(crate) struct Commit {
     pub(crate) chunk: ChunkNumber,
     pub(crate) batch: Index,
@@ -63,21 +66,26 @@ pub(crate) struct Commit {
 
 /// One host's chunks that the log has taken, and has yet to commit.
 #[derive(Default)]
-pub(crate) struct Uncommitted(VecDeque<(Index, ChunkNumber)>);
+pub(crate) struct Uncommitted {
+    chunks: VecDeque<(Index, ChunkNumber)>,
+    /// The size of all that it has ever taken.
+    pub(crate) taken_bytes: usize,
+}
 
 impl Uncommitted {
     /// Moves a chunk's records to the log's next batch.
     pub(crate) fn add(&mut self, log: &mut Log, number: ChunkNumber, chunk: &mut Chunk) {
-        self.0.push_back((log.join(chunk), number));
+        self.taken_bytes += chunk.records.len();
+        self.chunks.push_back((log.join(chunk), number));
     }
 
     pub(crate) fn contains(&self, chunk: ChunkNumber) -> bool {
-        self.0.front().is_some_and(|(_, oldest)| *oldest <= chunk)
+        self.chunks.front().is_some_and(|(_, oldest)| *oldest <= chunk)
     }
 
     pub(crate) fn poll_commit(&mut self, log: &Log) -> Option<Commit> {
-        let count = self.0.partition_point(|(batch, _)| *batch <= log.committed());
-        let (batch, chunk) = self.0.drain(..count).next_back()?;
+        let count = self.chunks.partition_point(|(batch, _)| *batch <= log.committed());
+        let (batch, chunk) = self.chunks.drain(..count).next_back()?;
         Some(Commit { chunk, batch, replicas: log.replicas().to_vec() })
     }
 }

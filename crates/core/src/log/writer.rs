@@ -120,6 +120,7 @@ impl Log {
         let sent_bytes = self.in_flight.iter().map(|it| it.batch.len()).sum::<usize>();
         let is_exhausted = |replica| self.short_of_room[&replica] == Room::Exhausted;
         LogStatus {
+            taken_bytes: 0,
             is_open: self.is_open(),
             lease_until: self.lease_until,
             stuck_at: self.stuck_at(cx),
@@ -293,8 +294,11 @@ impl Log {
 
     /// Begins the next batch with a checkpoint, whose `index` is yet to be uploaded. Returns that
     /// batch, and the record.
-    pub(crate) fn cut(&mut self, index: Vec<ObjectId>) -> (Index, Vec<u8>) {
-        assert!(self.can_cut(), "a checkpoint must begin its batch");
+    pub(crate) fn cut(&mut self, cx: &mut Context, index: Vec<ObjectId>) -> (Index, Vec<u8>) {
+        // The hosts wait for the record, so it can't wait for a commit.
+        if !self.open.is_empty() {
+            self.propose(cx);
+        }
         self.bytes_before_cut = self.bytes;
         self.next_checkpoint += 1;
         let batch = self.append(&Record::Checkpoint { index, holds: self.holds.iter().collect() });
@@ -369,7 +373,6 @@ impl Log {
     }
 
     fn propose(&mut self, cx: &mut Context) {
-        let Some(segment) = &mut self.segment else { return };
         (self.proposed, self.proposed_at) = (self.proposed.next(), cx.now.instant);
         (self.wanted, self.due) = (false, None);
         // The next batch is likely about as large, unless this one is a burst.
@@ -379,8 +382,10 @@ impl Log {
         cx.counters.logged_bytes += batch.len() as u64;
         let lease_until = self.lease.ask(cx, batch.is_empty());
         let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant, lease_until };
-        segment.lease_until = lease_until;
-        segment.propose(cx, proposal.batch.clone());
+        if let Some(segment) = &mut self.segment {
+            segment.lease_until = lease_until;
+            segment.propose(cx, proposal.batch.clone());
+        }
         cx.meter.begin_sync(proposal.index, proposal.sent);
         self.in_flight.push_back(proposal);
     }

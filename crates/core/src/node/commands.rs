@@ -96,7 +96,7 @@ impl Node {
                 return Err(Refusal::ExpiresTooLate);
             }
             Command::Treat(actor, remedy) => {
-                let remedy = Box::new(OrderedRemedy { remedy, order });
+                let remedy = OrderedRemedy { remedy, order }.into();
                 self.hosts.order(cx, HostOrder::Treat(ticket, actor, remedy));
                 return Ok(None);
             }

@@ -99,7 +99,7 @@ impl Node {
                 self.partitions.ask(Question::Attached, Sequel::Send(from, heard));
             }
             Traffic::Announcement(Announcement::Digest(round, channels)) => {
-                hosts.order(cx, HostOrder::Digest(from, round, channels))
+                hosts.take_digest(cx, (from, round), channels)
             }
             Traffic::Announcement(Announcement::Digested(round, others)) => {
                 self.partitions.take_digested(round, others)

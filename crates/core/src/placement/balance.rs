@@ -266,9 +266,10 @@ fn is_stale(cx: &Context, shard: &Shard) -> bool {
 }
 
 fn merge(cx: &Context, hosts: &Hosts) -> Option<Choice> {
-    let stale = || hosts.shards().filter(|shard| is_stale(cx, shard)).map(|shard| shard.record());
-    let (low, high) =
-        stale().zip(stale().skip(1)).find(|(low, high)| low.range.precedes(high.range))?;
+    let stale = || hosts.shards().filter(|shard| is_stale(cx, shard));
+    let pairs = stale().zip(stale().skip(1)).filter(|(low, high)| low.host == high.host);
+    let mut pairs = pairs.map(|(low, high)| (low.record(), high.record()));
+    let (low, high) = pairs.find(|(low, high)| low.range.precedes(high.range))?;
     Some(Choice::merge(low, high))
 }
 

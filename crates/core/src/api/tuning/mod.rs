@@ -24,6 +24,7 @@ pub mod fleet;
 pub mod gateway;
 pub mod handoff;
 pub mod health;
+pub mod hosts;
 pub mod limits;
 pub mod liveness;
 pub mod log;
@@ -52,6 +53,7 @@ areas! {
     gateway: Gateway,
     handoff: Handoff,
     health: Health,
+    hosts: Hosts,
     log: Log,
     memory: Memory,
     objects: Objects,

@@ -26,13 +26,19 @@ use crate::ids::{ActorId, Range, StreamId};
 use crate::mail::{Envelope, Expiry, Mail, Numbered, Origin, Outgoing, SessionMail};
 use crate::pool::Pool;
 
-#[derive(Default)]
-pub(super) struct Credit {
+/// A clone is the same pools, for another host.
+#[derive(Clone, Default)]
+pub(in crate::host) struct Pools {
     mail: Pool,
     /// All mail that waits for turns, with what the allowances cover.
     all_mail: Pool,
     letters: Pool,
     lingering: Pool,
+}
+
+#[derive(Default)]
+pub(super) struct Credit {
+    pools: Pools,
     laggards: Laggards,
 
     /// The actors that have turned senders away, which each tick looks at.
@@ -79,7 +85,7 @@ fn letter_pool_bytes(cx: &Context) -> usize {
 impl crate::host::Host {
     /// Whether so much mail waits for turns that the gateways should [send less](crate::gateway::flight).
     pub(crate) fn holds_much_mail(&self, cx: &Context) -> bool {
-        self.actors.credit.all_mail.free(mail_pool_bytes(cx) / MAIL_PARTS_TO_NARROW) == 0
+        self.actors.credit.pools.all_mail.free(mail_pool_bytes(cx) / MAIL_PARTS_TO_NARROW) == 0
     }
 }
 
@@ -97,7 +103,7 @@ impl Credit {
         // What waits for the object store may stay for long, and would keep large mail from the rest.
         let is_next = is_called || (held == 0 && is_of_use && slot.image.is_loaded());
         let admits = held + message.weight <= self.room(cx)
-            || (is_next && self.mail.may_be_overdrawn(mail_pool_bytes(cx)));
+            || (is_next && self.pools.mail.may_be_overdrawn(mail_pool_bytes(cx)));
         if admits {
             account.lines.iter_mut().for_each(|it| it[backlog].let_in(message));
             account.held[backlog] += message.weight;
@@ -121,13 +127,13 @@ impl Credit {
 
     /// How much one actor may hold of each backlog.
     fn room(&self, cx: &Context) -> usize {
-        cx.config.tuning.credit.allowance_bytes + self.mail.free(mail_pool_bytes(cx))
+        cx.config.tuning.credit.allowance_bytes + self.pools.mail.free(mail_pool_bytes(cx))
     }
 
     fn draw_mail(&mut self, tuning: &Tuning, account: &mut Account) {
         let beyond = account.held.iter().map(|it| it.saturating_sub(tuning.allowance_bytes));
-        self.mail.draw(&mut account.drawn.mail, beyond.sum());
-        self.all_mail.draw(&mut account.drawn.all_mail, account.held.iter().sum());
+        self.pools.mail.draw(&mut account.drawn.mail, beyond.sum());
+        self.pools.all_mail.draw(&mut account.drawn.all_mail, account.held.iter().sum());
     }
 
     /// Gives back all that a lost or departed actor has drawn. Those whom it has turned away go on waiting.
@@ -139,11 +145,11 @@ impl Credit {
 
     /// Gives back all that an actor has drawn.
     pub(super) fn close(&mut self, account: &mut Account) {
-        self.mail.draw(&mut account.drawn.mail, 0);
-        self.all_mail.draw(&mut account.drawn.all_mail, 0);
-        self.letters.draw(&mut account.drawn.letters, 0);
+        self.pools.mail.draw(&mut account.drawn.mail, 0);
+        self.pools.all_mail.draw(&mut account.drawn.all_mail, 0);
+        self.pools.letters.draw(&mut account.drawn.letters, 0);
         self.laggards.count(&mut account.drawn.by_receiver, Backlogs::default());
-        self.lingering.draw(&mut account.drawn.lingering, 0);
+        self.pools.lingering.draw(&mut account.drawn.lingering, 0);
 
         *account = Account::default();
     }
@@ -159,11 +165,11 @@ impl Credit {
         }
         self.draw_mail(tuning, account);
         let beyond = actor.letter_backlog_bytes().saturating_sub(tuning.allowance_bytes);
-        self.letters.draw(&mut account.drawn.letters, beyond);
+        self.pools.letters.draw(&mut account.drawn.letters, beyond);
         self.laggards.share = letter_pool_bytes(cx) / LETTER_BACKLOGS_PER_NODE;
         self.laggards.count(&mut account.drawn.by_receiver, actor.letter_backlogs().collect());
         let lingering = actor.lingering_bytes().saturating_sub(tuning.allowance_bytes);
-        self.lingering.draw(&mut account.drawn.lingering, lingering);
+        self.pools.lingering.draw(&mut account.drawn.lingering, lingering);
     }
 
     /// Calls back those for whom the actor has room now. Returns its outputs for that.
@@ -179,7 +185,7 @@ impl Credit {
         let room = self.room(cx);
         let half = room.min(tuning.mailbox_bytes) / 2;
         for (line, held) in lines.iter_mut().zip(slot.account.held).filter(|it| it.1 <= half) {
-            let may_overdraw = self.mail.may_be_overdrawn(mail_pool_bytes(cx));
+            let may_overdraw = self.pools.mail.may_be_overdrawn(mail_pool_bytes(cx));
             let offer = (half.max(1), if may_overdraw { usize::MAX } else { room - held });
             for call in line.call(offer, cx.now.instant, |it| actor.awaited_since(it)) {
                 match call {
@@ -228,6 +234,10 @@ impl Call {
 }
 
 impl Actors {
+    pub(in crate::host) fn drawing_on(pools: Pools) -> Self {
+        Self { credit: Credit { pools, ..Credit::default() }, ..Self::default() }
+    }
+
     /// Gives an actor mail, if it has room for that, and has it visited.
     pub(in crate::host) fn deliver(&mut self, cx: &Context, envelope: Envelope) {
         let id = envelope.to;
@@ -263,7 +273,7 @@ impl Actors {
 
     /// How much of an actor's letters one receiver may leave unacknowledged.
     pub(in crate::host) fn room_for_letters(&self, cx: &Context) -> LetterRoom {
-        let (Credit { letters, laggards, .. }, most) =
+        let (Credit { pools: Pools { letters, .. }, laggards, .. }, most) =
             (&self.credit, cx.config.letter_backlog_bytes);
         let pool = letter_pool_bytes(cx);
         let [least, usual] = [pool, pool.saturating_add(laggards.excess_bytes())].map(|pool| {
@@ -275,6 +285,7 @@ impl Actors {
     /// How much lingering work an actor may have.
     pub(in crate::host) fn room_to_linger(&self, cx: &Context) -> usize {
         self.credit
+            .pools
             .lingering
             .free(cx.config.pool_bytes(LINGERING_POOL_BYTES))
             .clamp(LINGERING_BYTES.0, LINGERING_BYTES.1)
@@ -356,9 +367,9 @@ mod tests {
                 (Mail::Letter { to: to.clone(), letter, is_probe, made_at: None }, &mut 0);
             let envelope =
                 Envelope { to: ActorId(1), via: NodeId(2), generation: Generation(1), mail };
-            credit.mail.draw(others, 1000);
+            credit.pools.mail.draw(others, 1000);
             assert!(!credit.admits(cx, slot, &envelope));
-            credit.mail.draw(others, 0);
+            credit.pools.mail.draw(others, 0);
             !credit.call_back(cx, slot).is_empty()
         };
         let letters = [(1, false), (2, false), (2, true)];

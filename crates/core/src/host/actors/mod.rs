@@ -18,6 +18,7 @@ use decant_wire::Address;
 
 use self::agenda::Agenda;
 use self::credit::Credit;
+pub(super) use self::credit::Pools;
 pub(super) use self::slot::{Slot, SnapshotJob, Stay};
 pub(super) use self::state::{Need, Obstacle, State};
 pub(crate) use self::stopped::{Stopped, StoppedActors};

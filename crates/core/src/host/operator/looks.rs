@@ -61,11 +61,11 @@ impl Host {
     }
 
     pub(crate) fn show(&mut self, cx: &mut Context, ticket: Ticket, actor: &ActorName) {
-        self.begin_look(cx, ticket, self.id_of(actor), Step::ToShow(Unsaved::Awaited(None)));
+        self.begin_look(cx, ticket, actor.id(self.setup.key), Step::ToShow(Unsaved::Awaited(None)));
     }
 
     pub(crate) fn peek_at(&mut self, cx: &mut Context, ticket: Ticket, actor: &ActorName) {
-        self.begin_look(cx, ticket, self.id_of(actor), Step::ToShow(Unsaved::Shown));
+        self.begin_look(cx, ticket, actor.id(self.setup.key), Step::ToShow(Unsaved::Shown));
     }
 
     fn begin_look(&mut self, cx: &Context, ticket: Ticket, id: ActorId, step: Step) {

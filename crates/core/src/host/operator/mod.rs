@@ -12,7 +12,6 @@ use self::looks::Look;
 use self::treatments::Treatment;
 use super::actors::{Obstacle, Slot, State};
 use super::{Gate, Host};
-use crate::api::actors::ActorName;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::api::work::Quarantine;
@@ -53,13 +52,6 @@ impl Host {
             let why = "the node's log doesn't commit; a change may still take effect";
             let late = || Err(Refusal::TimedOut(why.into()));
             cx.act(Action::Reply(ticket, if batch <= committed { outcome } else { late() }));
-        }
-    }
-
-    fn id_of(&self, actor: &ActorName) -> ActorId {
-        match actor {
-            ActorName::Address(address) => self.setup.key.id_of(address),
-            ActorName::Id(id) => *id,
         }
     }
 

@@ -50,18 +50,14 @@ impl Host {
         cx: &Context,
         ticket: Ticket,
         actor: &ActorName,
-        ordered: OrderedRemedy,
+        ordered: Arc<OrderedRemedy>,
     ) {
-        let address = match (actor, &ordered.remedy) {
-            (_, Remedy::Import(import)) => Some(import.dump.actor.clone()),
-            (ActorName::Address(address), _) => Some(address.clone()),
-            (ActorName::Id(_), _) => None,
-        };
-        let actor =
-            address.as_ref().map_or_else(|| self.id_of(actor), |it| self.setup.key.id_of(it));
+        let subject = ordered.subject(actor);
+        let actor = subject.id(self.setup.key);
+        let address = if let ActorName::Address(address) = subject { Some(address) } else { None };
         self.commands.treatments.push(Treatment {
             ticket,
-            ordered: ordered.into(),
+            ordered,
             deadline: cx.after(ACTOR_COMMAND_TIMEOUT),
             actor,
             address,

@@ -20,10 +20,14 @@ use crate::api::tuning::usage::SLOT_BYTES;
 use crate::context::Context;
 use crate::host::actors::{Actors, Need, Obstacle, State};
 use crate::ids::{ActorId, Range};
+use crate::pool::Pool;
 use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Admission {
+    /// What all hosts have told of their actors' size, and this one's part of that.
+    pool: Pool,
+    drawn: usize,
     /// The sleepers that wait for room. One that has left its line since is passed over.
     lines: [VecDeque<ActorId>; Need::ALL.len()],
     /// Counts the admissions for background work, whose lines take turns.
@@ -39,14 +43,30 @@ pub(super) struct Admission {
     is_half_full: bool,
 }
 
+impl Admission {
+    pub(super) fn new(pool: Pool) -> Self {
+        Self { pool, ..Self::default() }
+    }
+}
+
 impl Storage {
     fn budget_bytes(&self, cx: &Context) -> u64 {
         self.admission.measured_bytes.unwrap_or(cx.config.budget_bytes)
     }
 
     /// What is retained for slow clients is left out. It has pools of its own, and must keep no other player out.
-    pub(in crate::host) fn used_bytes(&self, actors: &Actors) -> u64 {
+    pub(in crate::host) fn own_bytes(&self, actors: &Actors) -> u64 {
         actors.memory.bytes.saturating_sub(actors.retention.bytes()) + self.catalog.weight()
+    }
+
+    /// The same for all hosts, as far as the others have told.
+    fn used_bytes(&self, actors: &Actors) -> u64 {
+        self.own_bytes(actors) + (self.admission.pool.drawn() - self.admission.drawn) as u64
+    }
+
+    pub(in crate::host) fn tell_of_memory(&mut self, actors: &Actors) {
+        let bytes = self.own_bytes(actors) as usize;
+        self.admission.pool.draw(&mut self.admission.drawn, bytes);
     }
 
     /// Corrects the budget by what the process really takes. A game's structs may be far larger or smaller than

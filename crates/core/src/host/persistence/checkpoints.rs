@@ -98,7 +98,7 @@ impl Storage {
         if has_images {
             it.step = Step::Capturing { left: std::mem::take(&mut it.dirty), items: Vec::new() };
         }
-        Cut { has_images, catalog: is_whole.then(|| Box::new(self.catalog.clone())) }
+        Cut { has_images, catalog: is_whole.then(|| self.catalog.clone()) }
     }
 
     /// Begins to note where the captured images are.

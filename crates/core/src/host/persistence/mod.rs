@@ -26,6 +26,7 @@ use crate::ids::{ActorId, Range};
 use crate::jobs::Errand;
 use crate::log::Record;
 use crate::object_layout::Place;
+use crate::pool::Pool;
 
 pub(crate) struct Storage {
     catalog: Catalog,
@@ -39,7 +40,7 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(memory: Pool) -> Self {
         Self {
             catalog: Catalog::default(),
             awake_in_catalog: 0,
@@ -47,7 +48,7 @@ impl Storage {
             fetcher: Fetcher::new(Errand::Waking),
             compaction: Compaction::default(),
             crowding: Crowding::default(),
-            admission: Admission::default(),
+            admission: Admission::new(memory),
         }
     }
 
