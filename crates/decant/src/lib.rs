@@ -22,7 +22,7 @@
 //! | --- | --- |
 //! | sleeping | [`Context::after`], [`Context::every`] |
 //! | a database, a file or an HTTP call | [`Context::effect`] |
-//! | waiting for another actor | [`Context::ask`] |
+//! | waiting for another actor | [`Context::ask`], or [`Context::ask_all`] for several |
 //! | waiting for any of these before it answers | [`HandleLater`] |
 //!
 //! A large state belongs in a [`Map`], [`Set`], [`List`] or [`Blob`], where a turn costs only what it changes.
@@ -47,6 +47,7 @@ mod exposed;
 #[cfg(test)]
 mod formats;
 mod game;
+mod gathering;
 mod inbox;
 mod instance;
 #[doc(hidden)]
@@ -61,7 +62,8 @@ mod view;
 pub use actor::{Actor, Create, Handle, HandleAnswer, HandleUndelivered};
 pub use builtin::jobs::{Jobs, StartJob};
 pub use context::{Backlogged, Context, Missed};
-pub use decant_core::api::game::{Client, Sender};
+pub use decant_core::api::client::Presence;
+pub use decant_core::api::game::{Client, OpenSession, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};
 pub use decant_data::{
     Blob, Data, Empty, Key, Lenient, List, Local, Map, Opaque, OpaqueValue, Set, Shared,
@@ -76,6 +78,7 @@ pub use decant_wire::{Address, Code, Failure, message};
 pub use effect::Job;
 pub use fastrand::Rng;
 pub use game::Game;
+pub use gathering::{Gathering, Slot};
 pub use inbox::Inbox;
 pub use later::{Asker, HandleLater};
 pub use reference::Ref;

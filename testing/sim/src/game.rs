@@ -334,6 +334,10 @@ impl Actor<'_> {
         }
         self.act(&deed, id, session, turn);
         let state = (self.state.fingerprint(), self.new.is_some());
+        let verdict = self.witness.history().rosters.check((parent, id), &input, turn);
+        if let Err(violation) = verdict {
+            self.witness.history().violation.get_or_insert(violation);
+        }
         self.witness.history().ran(id, self.witness.node, Record::new(parent, input, turn, state));
         let asked = matches!(call, Call::Message { ask: true, .. });
         let deed = match deed {

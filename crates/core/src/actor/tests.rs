@@ -194,6 +194,7 @@ impl Node {
         let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched, life: None };
         let (address, message) =
             (&runtime.address, Message { name: text.into(), body: Bytes::new() });
+        let call = Call::Message { from: Sender::Timer(TimerId(1)), message: &message, ask: false };
         let turn = Turn {
             address,
             time: WallTime(0),
@@ -201,6 +202,7 @@ impl Node {
             version: crate::version::Version::NEWEST,
             node: "n1",
             generation: Generation(1),
+            sessions: &super::clients::roster::RosterAt { runtime, group: &[], call },
             backlogged: &[],
             is_last_call: false,
             room_to_keep: u64::MAX,
@@ -209,7 +211,6 @@ impl Node {
             random: fastrand::Rng::with_seed(0),
             outputs: Vec::new(),
         };
-        let call = Call::Message { from: Sender::Timer(TimerId(1)), message: &message, ask: false };
         state.load(runner, address);
         let culprit = Culprit { address, handler: text, caller: Caller::Other };
         let ran = state.run_handler(runner, culprit, call, turn);

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
+use crate::api::client::Presence;
 use crate::api::tuning::limits::{MAX_BODY_BYTES, PANIC_CHARS};
 use crate::api::views::{View, ViewKind};
 use crate::api::work::Caller;
@@ -190,6 +191,24 @@ impl Client {
     }
 }
 
+/// One of an actor's open sessions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct OpenSession<'a> {
+    /// What a push to it names.
+    pub id: SessionId,
+    /// Its client.
+    pub client: &'a Client,
+    /// What the actor has last been told of that client.
+    pub presence: Presence,
+}
+
+/// Lists an actor's sessions, which costs a turn nothing unless it asks.
+pub trait Roster {
+    /// The sessions that have joined and not left, up to and with this turn's call, in the order of their ids.
+    fn list(&self) -> Vec<OpenSession<'_>>;
+}
+
 /// Who sent a message.
 #[derive(Debug, Clone, Copy)]
 pub enum Sender<'a> {
@@ -283,7 +302,6 @@ impl<'a> Call<'a> {
 }
 
 /// All that a handler may know of the world, and all that it may do to it.
-#[derive(Debug)]
 pub struct Turn<'a> {
     /// The actor's own address.
     pub address: &'a Address,
@@ -297,6 +315,8 @@ pub struct Turn<'a> {
     pub node: &'a str,
     /// The generation at which it runs.
     pub generation: Generation,
+    /// The actor's sessions.
+    pub sessions: &'a dyn Roster,
     /// The receivers that have left so much unacknowledged that no more may be sent to them.
     pub backlogged: &'a [Address],
     /// The last of those that the handler has tried to write to. If it then panics, that counts as the

@@ -12,6 +12,7 @@ mod presence;
 mod realtime;
 mod releases;
 mod rewinds;
+mod rosters;
 mod runtime;
 mod state;
 mod timers;

@@ -121,6 +121,7 @@ struct Career {
 #[derive(Default)]
 pub(crate) struct History {
     pub(crate) excuses: Excuses,
+    pub(crate) rosters: super::rosters::Rosters,
     turns: FxHashMap<TurnId, Record>,
     actors: BTreeMap<Address, Career>,
     /// The turns since the driver last looked, for the trace.

@@ -9,6 +9,7 @@ mod history;
 mod letters;
 mod parked;
 mod rewinds;
+mod rosters;
 
 pub(crate) use actors::check_actors;
 pub(crate) use backlogs::check_backlogs;

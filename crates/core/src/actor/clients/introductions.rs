@@ -12,6 +12,7 @@ use decant_wire::Failure;
 use serde::{Deserialize, Serialize};
 
 use super::presence::Attendance;
+use super::roster::RosterAt;
 use super::session::Session;
 use super::sessions::Sessions;
 use crate::actor::image::runtime_state::RuntimeState;
@@ -183,6 +184,7 @@ pub(in crate::actor) fn admit_before_the_end(
             version: run.terms.version,
             node,
             generation: run.generation,
+            sessions: &RosterAt { runtime, group: &[], call },
             backlogged: &[],
             refused_by: &Default::default(),
             is_last_call: true,

@@ -9,6 +9,7 @@ pub(super) mod presence;
 pub(super) mod refusals;
 pub(super) mod retention;
 pub(super) mod rights;
+pub(super) mod roster;
 pub(super) mod sending;
 pub(super) mod session;
 pub(super) mod sessions;

@@ -160,7 +160,7 @@ impl Actor {
         let until =
             until.min(run.lap_began + self.grouping.least_time.max(2 * self.grouping.save_time));
         while let Some(input) = next.take() {
-            if let Some(ran) = self.run_turn(run, input) {
+            if let Some(ran) = self.run_turn(run, input, &group.turns) {
                 group.add(ran, &self.runtime.sessions);
             }
             if self.may_go_on(run, &group) && run.lap() < until {

@@ -13,6 +13,7 @@ use super::turn::{Entry, Input, TurnRecord, TurnResult};
 use crate::actor::clients::fan_out::{deliveries_of, payer_of};
 use crate::actor::clients::introductions::admit_before_the_end;
 use crate::actor::clients::late_answers::is_call_of_slowed_deduplicator;
+use crate::actor::clients::roster::RosterAt;
 use crate::actor::clients::sessions::Sessions;
 use crate::actor::clients::views::Author;
 use crate::actor::image::runtime_state::Sink;
@@ -153,7 +154,12 @@ impl Actor {
 
     /// Runs the handler of an input, if it has one. Returns nothing if the actor halts, or if the input has
     /// to wait.
-    pub(in crate::actor) fn run_turn(&mut self, run: &mut Run, input: Input) -> Option<Ran> {
+    pub(in crate::actor) fn run_turn(
+        &mut self,
+        run: &mut Run,
+        input: Input,
+        group: &[TurnRecord],
+    ) -> Option<Ran> {
         let Self { runtime, state, mailbox, fan_out, room, views, .. } = self;
         let setup = run.runner.setup;
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
@@ -229,6 +235,7 @@ impl Actor {
             version: run.terms.version,
             node: &setup.node,
             generation: run.generation,
+            sessions: &RosterAt { runtime, group, call },
             backlogged: &backlogged,
             is_last_call,
             room_to_keep: setup.room_to_keep,
