@@ -9,13 +9,15 @@ use std::{
 use clap::Args;
 use decant_admin::{AdminToken, Client, ClientError, Fleet};
 use decant_core::api::operator::{ClusterStatus, MemberStatus, Refusal, Standing};
-use decant_credentials::file;
+use decant_credentials::{Claims, Minter, file};
 use futures_util::future::join_all;
 
 use crate::failure::{Failure, Kind};
 
 /// Longer than a node takes to give up on its own event loop, or on a silent peer.
 const ANSWER_TIME: Duration = Duration::from_secs(8);
+/// What to do if no token can be signed.
+pub(crate) const TO_SIGN: &str = "Name your login service's private key with --signing-key, or give a client's token with --token.";
 
 #[derive(Args)]
 #[command(next_help_heading = "Global options")]
@@ -31,6 +33,9 @@ pub(crate) struct Access {
     /// The file with the token for the admin API, if that is not the folder's admin.token
     #[arg(long, global = true, env = "DECANT_ADMIN_TOKEN_FILE", value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
+    /// The private key or the secret that signs clients' tokens, if the folder's token.key can't
+    #[arg(long, global = true, env = "DECANT_SIGNING_KEY", value_name = "FILE")]
+    signing_key: Option<PathBuf>,
     /// For a cluster that runs with tls = false
     #[arg(long, global = true, env = "DECANT_NO_TLS")]
     #[arg(value_parser = clap::builder::FalseyValueParser::new())]
@@ -44,6 +49,15 @@ impl Access {
             let why = Kind::Usage.because(format!("{}: {error}", path.display()));
             why.and("Name the cluster's credentials with --credentials or DECANT_CREDENTIALS.")
         })
+    }
+
+    /// A client's token with these claims.
+    pub(crate) fn sign(&self, claims: &Claims) -> Result<String, String> {
+        let path = self.signing_key.clone().unwrap_or(self.credentials.join(file::TOKEN_KEY));
+        let text = decant_credentials::read_text(&path).map_err(|why| why.to_string());
+        let minter = text.and_then(|it| Minter::new(it).map_err(|why| why.to_string()));
+        let explain = |why| format!("{} can't sign a token: {why}", path.display());
+        minter.map(|it| it.mint(claims)).map_err(explain)
     }
 
     pub(crate) fn client(&self) -> Result<Client, Failure> {

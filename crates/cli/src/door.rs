@@ -7,7 +7,7 @@ use std::{
 
 use clap::Args;
 use decant_core::api::operator::Standing;
-use decant_credentials::{Claims, Minter, file, has_only_public_keys};
+use decant_credentials::{Claims, file};
 use decant_wire::{Address, typed::Message};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -19,7 +19,7 @@ use rustls::{
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    cluster::Access,
+    cluster::{Access, TO_SIGN},
     failure::{Failure, Kind},
     output::printable,
 };
@@ -36,7 +36,7 @@ pub(crate) struct Door {
     /// Where clients connect, such as wss://play.example.com. By default the cluster is asked
     #[arg(long, global = true, value_name = "URL")]
     url: Option<String>,
-    /// A client's token that covers the actor. By default a backend's is signed with token.key
+    /// A client's token that covers the actor. By default a backend's is signed
     #[arg(long, global = true, env = "DECANT_TOKEN", hide_env_values = true)]
     token: Option<String>,
 }
@@ -65,13 +65,9 @@ impl Door {
     /// Returns the answer as JSON.
     pub(crate) async fn call(&self, access: &Access, call: Call<'_>) -> Result<String, Failure> {
         let Call { actor, message, json, key } = call;
-        let token = self.token.clone().or_else(|| {
-            let claims = Claims::new("decant", [actor.as_str()], PATIENCE * 2);
-            sign(access, &Claims { backend: true, ..claims })
-        });
-        let token = token.ok_or_else(|| {
-            Kind::Usage.because("this command can't sign a token; give it one with --token")
-        })?;
+        let claims = Claims::new("decant", [actor.as_str()], PATIENCE * 2).backend();
+        let token = self.token.clone().map_or_else(|| access.sign(&claims), Ok);
+        let token = token.map_err(|why| Kind::Usage.because(why).and(TO_SIGN))?;
         let key = key.unwrap_or_else(|| format!("{:032x}", fastrand::u128(..)));
         let http = reqwest::Client::builder().connect_timeout(CONNECT_TIME).timeout(PATIENCE);
         let http =
@@ -185,13 +181,6 @@ fn reason_in(response: &str) -> String {
 
 fn cause(error: &dyn std::error::Error) -> String {
     error.source().map_or_else(|| error.to_string(), cause)
-}
-
-/// A token with these claims, if the credentials have the secret for that.
-pub(crate) fn sign(access: &Access, claims: &Claims) -> Option<String> {
-    let secret = access.read(file::TOKEN_KEY).ok();
-    let secret = secret.filter(|key| !has_only_public_keys(key.as_bytes()))?;
-    Some(Minter::new(secret).ok()?.mint(claims))
 }
 
 /// TLS as a client has it, which trusts the system's authorities and the cluster's own.

@@ -37,6 +37,10 @@ pub enum BadKey {
     Private,
     #[error("it holds no public key for signatures (RSA, P-256, P-384 or Ed25519)")]
     NoPublicKey,
+    #[error(
+        "a public key can't sign; that takes a secret, or an unencrypted private key as PEM (RSA, P-256, P-384 or Ed25519)"
+    )]
+    NoPrivateKey,
     #[error("this looks like a public key, which anybody could sign with; give it as PEM or JWK")]
     PublicAsSecret,
     #[error("a secret needs {MIN_SECRET_BYTES} bytes or more")]
@@ -260,11 +264,6 @@ pub(crate) fn first_secret(file: &[u8]) -> Option<&str> {
     entries.into_iter().find_map(|it| if let Entry::Secret(it) = it { Some(it) } else { None })
 }
 
-/// Whether a file of keys has only public ones, with which nobody can sign.
-pub fn has_only_public_keys(file: &[u8]) -> bool {
-    first_secret(file).is_none() && looks_public(file)
-}
-
 /// The part of a key that is the same in every form in which the key can be written.
 fn essence(key: &DecodingKey) -> &[u8] {
     fn without_padding(number: &[u8]) -> &[u8] {
@@ -313,7 +312,7 @@ fn secret_key(secret: &[u8]) -> Result<Key, BadKey> {
 }
 
 /// Whether this is a public key, or the address of one, in any usual form.
-fn looks_public(file: &[u8]) -> bool {
+pub(crate) fn looks_public(file: &[u8]) -> bool {
     // PEM, SSH and XML; a JWK; and an address.
     const MARKS: [&str; 7] =
         [PEM_BEGIN, "- BEGIN SSH2", "ssh-rsa ", "ssh-ed25519 ", "<RSAKeyValue>", "\"kty\"", "://"];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jsonwebtoken::dangerous::insecure_decode_claims;
-use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
+use jsonwebtoken::{Header, get_current_timestamp};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::{Map, Value};
 
@@ -63,27 +63,6 @@ pub(crate) fn whole_seconds(time: &Value) -> Option<u64> {
 
 fn read_time<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
     whole_seconds(&Value::deserialize(from)?).ok_or_else(|| Error::custom("this is no time"))
-}
-
-/// Signs tokens with a shared secret (HS256).
-#[derive(Clone)]
-pub struct Minter(EncodingKey);
-
-impl Minter {
-    /// White space around the secret is not part of it, so that an editor can't change it. Of
-    /// several secrets of `decant credentials`, the first signs.
-    pub fn new(secret: impl AsRef<[u8]>) -> Result<Self, BadKey> {
-        let file = secret.as_ref();
-        let secret = crate::keys::first_secret(file).map_or(file.trim_ascii(), str::as_bytes);
-        EncodingKey::from_secret(secret).map(Self).map_err(|_| BadKey::ShortSecret)
-    }
-
-    /// A token with these claims.
-    pub fn mint(&self, claims: &Claims) -> String {
-        crate::keys::install_provider();
-        jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &self.0)
-            .expect("claims are JSON, and HS256 takes any secret")
-    }
 }
 
 /// Why a token was refused. It never quotes the token.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use decant_credentials::{Claims, Credentials, Minter, file, has_only_public_keys};
+use decant_credentials::{Claims, Credentials, file};
 use serde_json::json;
 
 use crate::{
@@ -51,15 +51,12 @@ pub(crate) struct Token {
 
 impl Token {
     pub(crate) fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
-        let secret = access.read(file::TOKEN_KEY)?;
-        if has_only_public_keys(secret.as_bytes()) {
-            let why =
-                "this cluster checks tokens by a public key, so only its holder can sign them";
-            return Err(Kind::Usage.because(why));
-        }
         let claims = Claims::new(self.subject, self.actors, *self.valid_for);
         let claims = Claims { backend: self.backend, ..claims };
-        let token = Minter::new(secret).map_err(|error| Kind::Usage.because(error))?.mint(&claims);
+        let token = access.sign(&claims).map_err(|why| {
+            let advice = "Name the folder with --credentials, or your login service's private key with --signing-key.";
+            Kind::Usage.because(why).and(advice)
+        })?;
         output.result(&json!({ "token": token, "claims": claims }), || token.clone());
         Ok(())
     }

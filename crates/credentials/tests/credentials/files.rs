@@ -1,7 +1,7 @@
 //! Files as people really save and type them mean the same as clean ones, or are refused.
 
 use decant_credentials::{
-    BadKey, BadLine, Credentials, Keys, Minter, Revoked, has_only_public_keys, read_file, read_text,
+    BadKey, BadLine, Credentials, Keys, Minter, Revoked, read_file, read_text,
 };
 
 const KEY: &str = "0123456789abcdef";
@@ -92,10 +92,10 @@ fn keys_of_all_sorts_share_a_file_and_the_first_secret_signs() {
             let file = keys.join(gap) + "\n# end\n";
             assert_eq!(names(&file), Ok(keys.map(|it| names(it).unwrap()).concat()), "{file}");
             let sign = |file| Minter::new(file).unwrap().mint(&claims);
-            assert!(!has_only_public_keys(file.as_bytes()) && sign(&*file) == sign(secret));
+            assert!(sign(&*file) == sign(secret));
         }
     }
-    assert!(has_only_public_keys(format!("{pem}\n{jwk}").as_bytes()));
+    assert_eq!(Minter::new(format!("{pem}\n{jwk}")).err(), Some(BadKey::NoPrivateKey));
     assert_eq!(names(&format!("subject=CN = login\n{pem}")), names(pem));
     for spoiled in [&secret[..40], &format!("\"{secret}\""), &format!("{secret}0"), &jwk[1..]] {
         assert!(names(&format!("{spoiled}\n{pem}")).is_err(), "{spoiled}");

@@ -21,6 +21,43 @@ fn verify(token: &str) -> Result<Claims, BadToken> {
     Verifier::new(format!("{SECRET}\n")).unwrap().verify(token).map(|genuine| genuine.claims)
 }
 
+/// A token that takes this text for a secret.
+fn forge(text: impl AsRef<[u8]>) -> String {
+    let key = EncodingKey::from_secret(text.as_ref().trim_ascii()).unwrap();
+    jsonwebtoken::encode(&Header::default(), &claims(), &key).unwrap()
+}
+
+#[test]
+fn a_private_key_signs_in_each_form_that_openssl_writes() {
+    let forms = [
+        "genpkey -algorithm ed25519",
+        "genpkey -algorithm rsa",
+        "genrsa -traditional",
+        "genpkey -algorithm ec -pkeyopt ec_paramgen_curve:P-256",
+        "ecparam -genkey -name prime256v1",
+        "ecparam -genkey -name secp384r1",
+    ];
+    let openssl = |line: String| {
+        let output = std::process::Command::new("sh").args(["-ec", &line]).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    for form in forms {
+        let (private, claims) = (openssl(format!("openssl {form}")), claims());
+        let convert = |how| openssl(format!("echo '{private}' | openssl pkey {how}"));
+        let verifier = Verifier::new(convert("-pubout")).unwrap();
+        for file in [private.clone(), format!("Our key:\n{private}\n").replace('\n', "\r\n")] {
+            let token = Minter::new(&file).expect(form).mint(&claims);
+            assert_eq!(verifier.verify(&token).expect(form).claims, claims);
+        }
+        for useless in
+            [convert("-pubout"), convert("-aes128 -passout pass:word"), private[..70].into()]
+        {
+            assert_eq!(Minter::new(useless).err(), Some(BadKey::NoPrivateKey), "{form}");
+        }
+    }
+}
+
 #[test]
 fn a_minted_token_gives_its_claims_back() {
     let claims = claims().backend();
@@ -61,7 +98,7 @@ fn a_public_key_checks_tokens_and_cannot_sign_them() {
 
         let verifier = Verifier::new(pair.public_key_pem()).unwrap();
         assert_eq!(verifier.verify(&token).unwrap().claims, claims);
-        let forged = Minter::new(pair.public_key_pem()).unwrap().mint(&claims);
+        let forged = forge(pair.public_key_pem());
         assert_eq!(verifier.verify(&forged), Err(BadToken::Signature));
         assert_eq!(Verifier::new(private).err(), Some(BadKey::Private));
     }
@@ -155,7 +192,7 @@ fn no_form_of_a_public_key_is_taken_for_a_secret() {
     let der = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
     forms.extend(["", "\n"].map(|end| [der, &[7; 31][..], b" ", end.as_bytes()].concat()));
     for form in &forms {
-        let forged = Minter::new(form).unwrap().mint(&claims());
+        let forged = forge(form);
         assert!(!Verifier::new(form).is_ok_and(|verifier| verifier.verify(&forged).is_ok()));
         assert_eq!(Keys::secret(form).err(), Some(BadKey::PublicAsSecret));
     }

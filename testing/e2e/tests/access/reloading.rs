@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use decant_credentials::{Claims, Credentials, END_MARK, Keys, Minter, file};
+use decant_credentials::{Claims, Credentials, END_MARK, Keys, file};
 use decant_harness::{
     check,
     cluster::{Cluster, Disk, NetworkKind, Plan},
@@ -19,6 +19,7 @@ use decant_harness::{
     stage::Stage,
 };
 use decant_wire::{ClientFrame, Code, DoorFrame};
+use jsonwebtoken::{EncodingKey, Header};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tungstenite::Connector;
 
@@ -94,9 +95,33 @@ fn a_public_key_in_place_of_the_secret_signs_no_token() -> Result<()> {
     cluster.switch_off("n1", Disk::Kept)?;
     cluster.restart("n1")?;
     cluster.wait_settled()?;
-    let forged = Minter::new(jwk)?.mint(&Claims::new("anybody", ["*"], DAY).backend());
+    let (claims, key) =
+        (Claims::new("anybody", ["*"], DAY), EncodingKey::from_secret(jwk.as_ref())?);
+    let forged = jsonwebtoken::encode(&Header::default(), &claims.backend(), &key)?;
     is_refused(log_in(&cluster, "n1", &forged), Code::Denied, "not signed")?;
     has(&decant(&cluster, "token ada *").exits_with(2)?, "public key")
+}
+
+#[test]
+fn the_command_signs_with_the_private_key_of_a_studios_own_login() -> Result<()> {
+    let (cluster, pair) = (start(1, &[])?, rcgen::KeyPair::generate()?);
+    let private = cluster.credentials_dir().with_file_name("login.key");
+    fs::write(&private, pair.serialize_pem())?;
+    fs::write(cluster.credentials_dir().join(file::TOKEN_KEY), pair.public_key_pem())?;
+    cluster.switch_off("n1", Disk::Kept)?;
+    cluster.restart("n1")?;
+    cluster.wait_settled()?;
+    has(&decant(&cluster, "actor call counter/1 add").exits_with(2)?, "--signing-key")?;
+    let signed = |line| {
+        let mut command = decant(&cluster, line);
+        command.env("DECANT_SIGNING_KEY", &private);
+        command
+    };
+    let token = signed("token ada * --json").json(0)?;
+    log_in(&cluster, "n1", token["token"].as_str().context("no token")?)?;
+    has(&signed("actor call counter/1 add").exits_with(0)?, "1")?;
+    let findings = String::from_utf8(signed("doctor --json").output()?.stdout)?;
+    check!(findings.contains("findings") && !findings.contains("login"), "{findings}")
 }
 
 #[test]

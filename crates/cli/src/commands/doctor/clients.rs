@@ -12,6 +12,7 @@ use super::{
     visit::{FORGED_ADDRESS, Mishap, Step, Visit, Visitor},
 };
 use crate::cluster::Access;
+use crate::cluster::TO_SIGN;
 
 /// A load balancer picks the node, so it is visited several times.
 const VISITS_OF_A_BALANCER: usize = 8;
@@ -32,11 +33,11 @@ pub(super) async fn check(
     findings: &mut Findings,
 ) {
     let claims = Claims::new("decant-doctor", [""; 0], Duration::from_secs(3600));
-    let token = token.or_else(|| crate::door::sign(access, &claims));
-    if token.is_none() {
-        let what = "no login was tried, because this command can't sign a token";
-        findings.warn(Area::Clients, "the cluster", what, "Give it a client's with --token.");
-    }
+    let token = token.map_or_else(|| access.sign(&claims), Ok).map_err(|why| {
+        let what = format!("no login was tried, because {why}");
+        findings.warn(Area::Clients, "the cluster", what, TO_SIGN);
+    });
+    let token = token.ok();
     check_settings(cluster, nodes, findings);
     let header = balancers(nodes).find_map(|(_, balancer)| balancer.header.clone());
     let visitor = Visitor::new(access.read(file::CA).ok(), token, header);

@@ -31,7 +31,7 @@ const CHECKUP_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Args)]
 pub(crate) struct Doctor {
-    /// A client's token to log in with. By default one is signed with token.key, if that can sign
+    /// A client's token to log in with. By default one is signed
     #[arg(long, env = "DECANT_TOKEN", hide_env_values = true)]
     token: Option<String>,
 }
