@@ -10,6 +10,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Parked inputs](parked.md): what becomes of an input whose turn can't run, and a sleeper's timers.
 - [Deletion](deletion.md): which messages create an actor, and a mark that keeps one deleted.
 - [Calls, jobs and exports](calls-jobs-exports.md): building them from ordinary actors, remedies and a backup's cut.
+- [What every game writes](what-every-game-writes.md): listing sessions, asking several actors, and signing with a private key.
 - [Settling orders](settling-orders.md): why an order's actor decides its outcome, and no wait does.
 - [A second look at the loss fixes](testing-the-loss-fixes.md): what a tester tried, and the three faults that it found.
 - [Quarantines and lives](quarantines-and-lives.md): why a quarantine names the life that hung.

@@ -1,6 +1,7 @@
 //! The `decant` command, against real node processes and a real etcd, with players at play.
 
 mod actors;
+mod arena;
 mod backups;
 #[path = "../../../../crates/admin/tests/admin/browser.rs"]
 #[allow(dead_code, reason = "the dashboard's own tests use the rest")]
