@@ -199,7 +199,7 @@ pub struct OpenSession<'a> {
     pub id: SessionId,
     /// Its client.
     pub client: &'a Client,
-    /// What the actor has last been told of that client.
+    /// Whether that client is there, by the last hook that was called for it.
     pub presence: Presence,
 }
 

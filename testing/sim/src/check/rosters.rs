@@ -1,6 +1,6 @@
 //! An actor's list of sessions agrees with what its hooks have been told.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use decant_core::api::client::Presence;
@@ -15,7 +15,7 @@ const MOST_SESSIONS: usize = 32;
 
 /// The sessions that each turn has left open.
 #[derive(Default)]
-pub(crate) struct Rosters(FxHashMap<TurnId, Arc<BTreeMap<SessionId, Presence>>>);
+pub(crate) struct Rosters(FxHashMap<TurnId, Arc<BTreeSet<SessionId>>>);
 
 impl Rosters {
     /// A session may vanish, since its `on_leave` may have failed. But it comes back only by a join.
@@ -27,30 +27,28 @@ impl Rosters {
     ) -> Verdict {
         let before = parent.map_or(Some(Arc::default()), |it| self.0.get(&it).cloned());
         let Some(before) = before.filter(|it| it.len() <= MOST_SESSIONS) else { return Ok(()) };
-        let mut told = (*before).clone();
-        match *input {
-            Input::Join { session, .. } | Input::Back(session) | Input::Heard(session) => {
-                told.insert(session, Presence::Present)
+        let (sessions, actor) = (turn.sessions.list(), turn.address);
+        let mut listed = BTreeSet::from_iter(sessions.iter().map(|it| it.id));
+        let is = |id, presence| sessions.iter().any(|it| (it.id, it.presence) == (id, presence));
+        let shows_its_call = match *input {
+            Input::Join { session: id, .. } | Input::Back(id) | Input::Heard(id) => {
+                is(id, Presence::Present)
             }
-            Input::Doubt(session) => told.insert(session, Presence::InDoubt),
-            Input::Away(session) => told.insert(session, Presence::Away),
-            Input::Leave(session) => told.remove(&session),
-            _ => None,
-        };
-        let listed = turn.sessions.list().into_iter().map(|it| (it.id, it.presence));
-        let (mut listed, actor) = (BTreeMap::from_iter(listed), turn.address);
-        let is_told = listed.iter().all(|(id, presence)| told.get(id) == Some(presence));
-        let has_sender = match input {
-            Input::Join { session, .. } | Input::Client { session, .. } => {
-                listed.contains_key(session)
-            }
+            Input::Doubt(id) => is(id, Presence::InDoubt),
+            Input::Away(id) => is(id, Presence::Away),
+            Input::Client { session, .. } => listed.contains(&session),
             _ => true,
         };
+        let is_joining = |id| matches!(input, Input::Join { session, .. } if session == id);
+        let have_joined = listed.difference(&before).all(is_joining);
         ensure!(
-            is_told && has_sender,
+            shows_its_call && have_joined,
             SameState,
-            "{actor} lists {listed:?} at {input:?}, and was told {told:?}"
+            "{actor} lists {sessions:?} at {input:?}, after {before:?}"
         );
+        if let Input::Leave(session) = input {
+            listed.remove(session);
+        }
         for output in &turn.outputs {
             if let Output::Close { session, .. } = output {
                 listed.remove(session);
