@@ -3,8 +3,13 @@
 //! Each may hold as much of a pool as is still free. So a lone user gets much, many get a little
 //! each, and some is left for the next. That needs no list of who is busy.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// Locks what partitions or hosts share beside their pools.
+pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("a thread of the protocol that panics ends its node")
+}
 
 /// The bytes that all of a pool's users have drawn. Its size is a matter of tuning, and is passed in.
 ///

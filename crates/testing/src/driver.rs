@@ -391,6 +391,7 @@ fn identity(id: NodeId, app: &App) -> Identity {
         kinds: app.schema.kinds(),
         created_only_by: app.game.created_only_by(),
         cores: config().workers,
+        hosts: config().tuning.hosts.count,
         canary_millionths: None,
         takes_doors: false,
         terms: (&config()).into(),

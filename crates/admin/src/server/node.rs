@@ -269,6 +269,7 @@ impl Node {
         // The token that only reads gets this too, and must not get the key.
         let mut status = NodeStatus {
             ranges: Vec::new(),
+            host_shares: Vec::new(),
             address_key: Default::default(),
             ..self.status().await?
         };

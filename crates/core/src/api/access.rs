@@ -266,59 +266,71 @@ impl Rate {
     pub fn per_second(amount: u64) -> Self {
         Self { amount: amount.saturating_mul(2), per: Duration::from_secs(2) }
     }
+
+    /// When a bucket that would have been full at this nanosecond is so, if `amount` is taken.
+    fn full_at(self, otherwise: u64, amount: u64) -> u64 {
+        let longer = || self.per.as_nanos() * u128::from(amount) / u128::from(self.amount);
+        if amount == 0 { otherwise } else { otherwise.saturating_add(longer() as u64) }
+    }
 }
 
-/// A token bucket for each subject. A subject whose bucket is full takes no memory.
+/// `N` token buckets for each subject. A subject whose buckets are full takes no memory.
 #[derive(Debug, Default)]
-pub struct Buckets {
-    /// When each bucket will be full again, on the node's monotonic clock.
-    full_at: FxHashMap<SubjectId, Duration>,
+pub struct Buckets<const N: usize = 1> {
+    /// When each bucket will be full again, in nanoseconds of the node's monotonic clock.
+    full_at: FxHashMap<SubjectId, [u64; N]>,
     /// The size at which the full ones are next removed.
     tidy_at: usize,
 }
 
-impl Buckets {
-    /// Takes `amount` if the subject's bucket has that much, and says whether it had.
-    pub fn try_take(&mut self, subject: SubjectId, amount: u64, rate: Rate, now: Instant) -> bool {
-        let has_enough = self.time_to_refill(subject, amount, rate, now) <= rate.per;
-        if has_enough {
-            self.take(subject, amount, rate, now);
-        }
-        has_enough
-    }
-
-    /// Takes `amount` in any case, and returns how long the bucket will be overdrawn.
-    pub fn take(&mut self, subject: SubjectId, amount: u64, rate: Rate, now: Instant) -> Duration {
-        let refill = self.time_to_refill(subject, amount, rate, now);
-        let now = now.since(Instant::default());
+impl<const N: usize> Buckets<N> {
+    /// Takes an amount from each of the subject's buckets in any case, and returns how long each will be overdrawn.
+    pub fn take_each(
+        &mut self,
+        subject: SubjectId,
+        amounts: [(u64, Rate); N],
+        now: Instant,
+    ) -> [Duration; N] {
+        let now = nanos(now);
         if self.full_at.len() >= self.tidy_at {
-            self.full_at.retain(|_, full_at| *full_at > now);
+            self.full_at.retain(|_, all| all.iter().any(|full_at| *full_at > now));
             self.tidy_at = 2 * self.full_at.len() + 128;
             // Most buckets are full again at once, and a small table stays in the processor's cache.
             self.full_at.shrink_to(2 * self.tidy_at);
         }
-        self.full_at.insert(subject, now + refill);
-        refill.saturating_sub(rate.per)
+        let full_at = self.full_at.entry(subject).or_insert([0; N]);
+        std::array::from_fn(|nth| {
+            let (amount, rate) = amounts[nth];
+            full_at[nth] = rate.full_at(full_at[nth].max(now), amount);
+            Duration::from_nanos(full_at[nth] - now).saturating_sub(rate.per)
+        })
+    }
+}
+
+impl Buckets {
+    /// Takes `amount` in any case, and returns how long the bucket will be overdrawn.
+    pub fn take(&mut self, subject: SubjectId, amount: u64, rate: Rate, now: Instant) -> Duration {
+        self.take_each(subject, [(amount, rate)], now)[0]
+    }
+
+    /// Takes `amount` if the subject's bucket has that much, and says whether it had.
+    pub fn try_take(&mut self, subject: SubjectId, amount: u64, rate: Rate, now: Instant) -> bool {
+        self.has(subject, amount, rate, now) && self.take(subject, amount, rate, now).is_zero()
     }
 
     /// Whether more was taken from the subject's bucket than it had.
     pub fn is_overdrawn(&self, subject: SubjectId, rate: Rate, now: Instant) -> bool {
-        let now = now.since(Instant::default());
-        self.full_at.get(&subject).is_some_and(|full_at| *full_at > now + rate.per)
+        !self.has(subject, 0, rate, now)
     }
 
-    /// How long the bucket would take to fill if `amount` were taken now.
-    fn time_to_refill(
-        &self,
-        subject: SubjectId,
-        amount: u64,
-        rate: Rate,
-        now: Instant,
-    ) -> Duration {
-        let full_at = self.full_at.get(&subject).copied().unwrap_or_default();
-        let nanos = rate.per.as_nanos() * u128::from(amount) / u128::from(rate.amount);
-        full_at.saturating_sub(now.since(Instant::default())) + Duration::from_nanos(nanos as u64)
+    fn has(&self, subject: SubjectId, amount: u64, rate: Rate, now: Instant) -> bool {
+        let ([full_at], now) = (self.full_at.get(&subject).unwrap_or(&[0]), nanos(now));
+        Duration::from_nanos(rate.full_at(now.max(*full_at), amount) - now) <= rate.per
     }
+}
+
+fn nanos(time: Instant) -> u64 {
+    time.since(Instant::default()).as_nanos() as u64
 }
 
 #[cfg(test)]

@@ -52,6 +52,9 @@ pub struct Identity {
     /// [`Config::workers`]. Nodes own actors in proportion to it.
     #[serde(default)]
     pub cores: usize,
+    /// Among how many hosts it divides its shards. A node of version 19 has one, and says nothing.
+    #[serde(default)]
+    pub hosts: usize,
     /// If the node is a canary, the part of all actors that it is given, in millionths.
     #[serde(default)]
     pub canary_millionths: Option<u32>,
@@ -166,6 +169,7 @@ impl Identity {
             kinds: BTreeMap::new(),
             created_only_by: BTreeMap::new(),
             cores: 2,
+            hosts: 1,
             canary_millionths: None,
             takes_doors: false,
             terms: Terms::default(),

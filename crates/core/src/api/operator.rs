@@ -393,6 +393,9 @@ pub struct NodeStatus {
     pub is_wall_time_checked: bool,
     /// Its shards.
     pub ranges: Vec<Range>,
+    /// The part of all actor ids that each of its hosts has, from 0 to 1.
+    #[serde(default)]
+    pub host_shares: Vec<f64>,
     /// The key of the hash that gives an actor its place among the shards. It is 0 for the token that
     /// only reads.
     pub address_key: AddressKey,

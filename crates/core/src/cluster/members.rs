@@ -65,6 +65,8 @@ pub(crate) struct Totals {
     pub(crate) living: usize,
     /// How many take actors.
     pub(crate) active: usize,
+    /// How many hosts those have together.
+    pub(crate) hosts: usize,
     /// All the living members' ids in one. They are random, so it tells two sets apart.
     pub(crate) checksum: u64,
     /// The same of those that take actors.
@@ -158,10 +160,11 @@ impl Members {
         }
         totals.checksum ^= if is_alive { member.id.0 } else { 0 };
         totals.checksum_of_active ^= if member.takes_actors() { member.id.0 } else { 0 };
-        let Identity { terms, game_version, .. } = member.identity();
+        let Identity { terms, game_version, hosts, .. } = member.identity();
         totals.longest_session_timeout_ms = tally(timeouts, terms.session_timeout_ms, sign);
         if member.takes_actors() {
             totals.newest_version = tally(versions, *game_version, sign);
+            totals.hosts = totals.hosts.strict_add_signed(sign * (*hosts).max(1) as isize);
         }
     }
 }

@@ -4,13 +4,35 @@
 //! and every node can read all shares off the directory without asking anyone. A *canary* is given
 //! a fixed share, and a sick node keeps what it has. The *regular* nodes divide the rest in proportion to their cores.
 
+use super::members::Totals;
 use super::view::{Member, View};
 use crate::api::config::Identity;
+use crate::api::tuning::hosts::GRAINS_PER_HOST;
 use crate::api::tuning::placement::PARTS;
+use crate::ids::Range;
 
 /// The share of a shard that is cut for moving.
 pub(crate) fn move_unit(view: &View) -> f64 {
     1.0 / view.totals.active.max(1) as f64 / PARTS
+}
+
+/// What an average host should own, unless each node has only one.
+pub(crate) fn of_a_host(view: &View) -> Option<f64> {
+    let Totals { active, hosts, living, .. } = view.totals;
+    // When all have stopped, the first node to be back stands for the others.
+    let nodes = active.max(view.member_count() - living);
+    (hosts > active).then(|| active as f64 / (hosts * nodes) as f64)
+}
+
+/// The largest share that moves in one piece, unless it fills an empty host. A shard stays with the host that it
+/// comes to, so only small shards fill a node's hosts evenly.
+pub(crate) fn grain(view: &View) -> f64 {
+    of_a_host(view).map_or(1.0, |share| share / GRAINS_PER_HOST)
+}
+
+/// Cuts a range into move units, or into grains if those are smaller.
+pub(crate) fn cut(view: &View, range: Range) -> Vec<Range> {
+    range.parts(move_unit(view).min(grain(view)))
 }
 
 /// The active nodes that are neither canaries nor sick.

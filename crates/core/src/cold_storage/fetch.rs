@@ -129,7 +129,7 @@ impl Fetcher {
             let wanted = std::mem::take(&mut self.unasked);
             self.unasked = self.ask(cx, wanted, most);
         }
-        self.ask_ahead(cx);
+        self.ask_ahead(cx, most);
         self.getting.len()
     }
 
@@ -163,10 +163,11 @@ impl Fetcher {
         }
     }
 
-    fn ask_ahead(&mut self, cx: &mut Context) {
+    fn ask_ahead(&mut self, cx: &mut Context, in_all: usize) {
         let is_late =
             self.is_behind.has_lasted(cx.config.tuning.objects.behind_for, cx.now.instant);
         let most = if is_late { GETS_AHEAD.1 } else { GETS_AHEAD.0 };
+        let most = (most * in_all).div_ceil(GETS_AT_ONCE);
         // However many actors are waited for, timers must fire.
         let is_starved =
             self.is_starved.has_lasted(cx.config.tuning.objects.behind_for, cx.now.instant);

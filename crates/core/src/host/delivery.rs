@@ -53,14 +53,15 @@ impl Host {
             return None;
         }
         if self.actors.get(id).map_or_else(|| !self.storage.is_stored(id), |it| it.is_tombstone) {
-            self.new_actors.count_call(cx, &*self.setup.game, &mut envelope.mail);
+            self.rates.players.count_call(cx, &*self.setup.game, &mut envelope.mail);
         }
         if self.actors.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;
         }
         let slot = self.actors.get_mut(id)?;
         if slot.is_made_by_a_call && matches!(envelope.mail, Mail::Join { .. }) {
-            let refusal = slot.is_tombstone.then(|| self.new_actors.refusal(cx, &envelope));
+            let refusal =
+                slot.is_tombstone.then(|| self.rates.players.refusal_to_create(cx, &envelope));
             if let Some(refusal) = refusal.flatten() {
                 refuse(cx, log, vec![refusal]);
                 return None;
@@ -110,7 +111,7 @@ impl Host {
                 return false;
             }
             Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
-                if let Some(refusal) = self.new_actors.refusal(cx, envelope) {
+                if let Some(refusal) = self.rates.players.refusal_to_create(cx, envelope) {
                     // A node that has lost the shard doesn't know of newer actors. So the refusal
                     // waits for a commit, which proves that this node still owns it.
                     let proof = log.next_batch();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use decant_wire::{Code, Failure};
 
 use super::Host;
-use super::rates::Debts;
+use super::rates::Players;
 use crate::api::access::{Rate, Refused, SubjectId};
 use crate::api::calls::DEDUPLICATOR;
 use crate::api::game::{Call, Game, Sender};
@@ -18,11 +18,13 @@ use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::mail::{Content, Envelope, Mail, Outgoing};
 
-pub(super) struct NewActors(pub(super) Debts);
-
-impl NewActors {
+impl Players {
     /// Counts mail that would create an actor. Returns the answer to its sender if it may not.
-    pub(super) fn refusal(&mut self, cx: &mut Context, envelope: &Envelope) -> Option<Outgoing> {
+    pub(super) fn refusal_to_create(
+        &self,
+        cx: &mut Context,
+        envelope: &Envelope,
+    ) -> Option<Outgoing> {
         let Mail::Join { client, .. } = &envelope.mail else { return None };
         match self.try_count(cx, &client.subject, client.backend) {
             true => None,
@@ -35,7 +37,7 @@ impl NewActors {
     }
 
     /// Counts a player's call that would create its actor. Only a turn can refuse a letter, so it is marked.
-    pub(super) fn count_call(&mut self, cx: &mut Context, game: &dyn Game, mail: &mut Mail) {
+    pub(super) fn count_call(&self, cx: &mut Context, game: &dyn Game, mail: &mut Mail) {
         if let Mail::Letter { letter, to, .. } = mail
             && letter.from.kind() == DEDUPLICATOR
             && to.kind() != DEDUPLICATOR
@@ -50,11 +52,12 @@ impl NewActors {
         }
     }
 
-    fn try_count(&mut self, cx: &mut Context, subject: &str, is_backend: bool) -> bool {
+    fn try_count(&self, cx: &mut Context, subject: &str, is_backend: bool) -> bool {
         let amount = cx.config.access.of(is_backend).new_actors_per_hour;
         let rate = Rate { amount, per: Duration::from_secs(3600) };
+        let subject = SubjectId::of(subject);
         let has_room =
-            self.0.lock().new_actors.try_take(SubjectId::of(subject), 1, rate, cx.now.instant);
+            self.lot_of(cx, subject).new_actors.try_take(subject, 1, rate, cx.now.instant);
         if !has_room {
             cx.notice(Notice::Refused(Refused::NewActors));
         }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::api::tuning::credit::{FEW_DELIVERIES, HELD_DELIVERIES, SHORTAGE_LASTS};
+use crate::api::tuning::credit::{FEW_DELIVERIES, SHORTAGE_LASTS};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::log::ChunkNumber;
@@ -19,7 +19,9 @@ use crate::time::Instant;
 pub(super) struct Outflow {
     /// How many wait for each batch of the log, and for all.
     held: BTreeMap<ChunkNumber, usize>,
-    all_held: usize,
+    pub(super) all_held: usize,
+    /// How many may wait at this host.
+    room: usize,
     /// The nodes whose links have much mail waiting.
     slow_links: Vec<NodeId>,
     has_eased: bool,
@@ -68,8 +70,9 @@ impl Outflow {
     }
 
     /// Forgets what is committed. Returns whether an actor that had to wait may go on now.
-    pub(super) fn release(&mut self, committed: ChunkNumber) -> bool {
+    pub(super) fn release(&mut self, committed: ChunkNumber, room: usize) -> bool {
         let was_full = self.is_full();
+        self.room = room;
         while let Some(first) = self.held.first_entry().filter(|it| *it.key() <= committed) {
             self.all_held -= first.remove();
         }
@@ -77,7 +80,7 @@ impl Outflow {
     }
 
     fn is_full(&self) -> bool {
-        self.all_held > HELD_DELIVERIES
+        self.all_held > self.room
     }
 
     pub(super) fn holds_up(&self, Audience { nodes, is_large }: &Audience) -> bool {
@@ -99,6 +102,7 @@ mod tests {
     use decant_wire::{Binding, Code, Failure};
 
     use super::*;
+    use crate::api::tuning::credit::HELD_DELIVERIES;
     use crate::ids::SessionId;
     use crate::mail::Receipt;
     use crate::mail::views::{Version, ViewNews};
@@ -124,19 +128,19 @@ mod tests {
 
     #[test]
     fn only_actors_that_deliver_much_wait_and_only_for_their_own_links() {
-        let mut outflow = Outflow::default();
+        let mut outflow = Outflow { room: HELD_DELIVERIES, ..Outflow::default() };
         let small = outflow.hold(ChunkNumber(1), &deliveries(1, FEW_DELIVERIES));
         let elsewhere = outflow.hold(ChunkNumber(1), &deliveries(2, 100));
         let large = outflow.hold(ChunkNumber(2), &deliveries(1, HELD_DELIVERIES + 1));
         let held_up =
             |outflow: &Outflow| [&small, &elsewhere, &large].map(|it| outflow.holds_up(it));
-        assert!(!outflow.release(ChunkNumber(1)));
+        assert!(!outflow.release(ChunkNumber(1), HELD_DELIVERIES));
         assert_eq!(held_up(&outflow), [false, true, true]);
-        assert!(outflow.release(ChunkNumber(2)));
+        assert!(outflow.release(ChunkNumber(2), HELD_DELIVERIES));
         outflow.set_slow_links(vec![NodeId(1)]);
         assert_eq!(held_up(&outflow), [false, false, true]);
         outflow.set_slow_links(Vec::new());
-        assert!(outflow.release(ChunkNumber(2)));
+        assert!(outflow.release(ChunkNumber(2), HELD_DELIVERIES));
         assert_eq!(held_up(&outflow), [false; 3]);
     }
 }

@@ -12,6 +12,7 @@ use crate::actor::{Chores, Interim, Report, Terms, Visit};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
 use crate::api::operator::Notice;
+use crate::api::tuning::credit::HELD_DELIVERIES;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::api::tuning::turns::{LARGE_BYTES, START_WITHIN};
 use crate::api::warning::Warning;
@@ -33,7 +34,8 @@ impl Host {
         if may_run {
             self.actors.unblock(Obstacle::Log, Range::ALL);
         }
-        if self.outflow.release(log.committed()) {
+        let room = self.actors.shares.deliveries.of(HELD_DELIVERIES as u64);
+        if self.outflow.release(log.committed(), room as usize) {
             self.actors.unblock(Obstacle::Outflow, Range::ALL);
         }
         let is_arriving = |id| self.moves.arrival(id).is_some();
@@ -89,7 +91,7 @@ impl Host {
         let shard = self.shards.get(id).filter(|_| runs_turns);
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger(cx);
-        let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config, &self.setup);
+        let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config);
         let may_start =
             self.actors.tombstones().contains(&id) || self.actors.agenda.sweeps_slept(id).is_some();
         let is_group_full = may_start && self.is_group_full(id);
@@ -215,10 +217,11 @@ impl Host {
         for holder in report.retained.iter().flat_map(|it| &it.holders_behind) {
             self.echoes.want(cx, *holder);
         }
-        let holds = self.actors.count_retained(&cx.config, &self.shards, (id, &mut report));
-        if holds.iter().any(|it| !self.setup.retention.holds.contains(it)) {
+        let holds =
+            self.actors.count_retained(&cx.config, &self.setup, &self.shards, (id, &mut report));
+        if self.add_holds(holds) {
             cx.notice(Notice::Refused(Refused::KeptBytes));
-            self.change_setup(|setup| setup.retention.holds.extend(holds));
+            self.actors.retention.alert_other_hosts();
         }
         cx.meter.turn_cpu += report.cpu_time;
         cx.counters.turns += u64::from(report.turns);

@@ -2,7 +2,6 @@
 
 use super::{HostOrder, Hosts};
 use crate::api::tuning::handoff::{RENUNCIATION_KEPT, STORE_LAG};
-use crate::api::tuning::hosts::UNITS_FOR_A_NEIGHBOUR;
 use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares;
@@ -80,20 +79,28 @@ impl Hosts {
     }
 
     /// A busy shard goes to the host with the least CPU time, and any other to the one with the least share.
+    /// A small one rather joins its neighbour, to be merged, if that leaves no host more than a grain beyond another.
     fn choose_host(&self, cx: &Context, offer: &Offer) -> HostNumber {
         let here = || self.shards().map(|it| (it.host, it.record().range, it.measure.load));
         let all = || here().chain(self.incoming().map(|it| (it.host, it.record.range, it.load)));
-        let range = offer.record.range;
+        let (range, is_hot) = (offer.record.range, offer.load.cpu >= HOT);
+        let below = all().find(|it| it.1.precedes(range));
+        let neighbour = below.or_else(|| all().find(|it| range.precedes(it.1))).map(|it| it.0);
+        // Only a merge makes a group whole again.
+        let is_cut = Range::group(range.first).first < range.first;
+        let is_narrow = range.is_one_group();
+        if let Some(host) = neighbour.filter(|_| is_narrow && (is_cut || !is_hot)) {
+            return host;
+        }
+        let slack = (shares::grain(&cx.view) - range.share()).max(0.0);
         let cost = |host| {
-            let own = || all().filter(move |it| it.0 == host);
-            let is_adjacent = own().any(|it| it.1.precedes(range) || range.precedes(it.1));
-            match offer.load.cpu >= HOT {
-                true => own().map(|it| it.2.cpu as f64).sum(),
-                // A lone actor has come back to be merged.
-                false if is_adjacent && range.first == range.last => f64::MIN,
-                false => {
-                    let bonus = f64::from(is_adjacent) * UNITS_FOR_A_NEIGHBOUR;
-                    own().map(|it| it.1.share()).sum::<f64>() - bonus * shares::move_unit(&cx.view)
+            let own = all().filter(|it| it.0 == host);
+            match (is_hot, is_narrow) {
+                (true, _) => own.map(|it| it.2.cpu as f64).sum(),
+                (false, true) => own.count() as f64,
+                (false, false) => {
+                    own.map(|it| it.1.share()).sum::<f64>()
+                        - f64::from(neighbour == Some(host)) * slack
                 }
             }
         };

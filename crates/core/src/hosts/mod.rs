@@ -28,9 +28,10 @@ use crate::api::game::Game;
 use crate::api::operator::{MemoryAudit, Ticket};
 use crate::api::work::Quarantine;
 use crate::checkpoints::Checkpoints;
+use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
 use crate::host::{self, Commons, Ended, Host, HostReport, Summary, Survey};
-use crate::ids::{ActorId, EffectId, Generation, HostNumber, Life, MoveId};
+use crate::ids::{ActorId, EffectId, Generation, HostNumber, Life, MoveId, Range};
 use crate::load::Profile;
 use crate::log::{Log, LogStatus, Record};
 use crate::mail::Mail;
@@ -237,9 +238,24 @@ impl Hosts {
         }
     }
 
+    /// The shards that a founder begins with: one for each host.
+    pub(crate) fn first_ranges(&self) -> Vec<Range> {
+        Range::ALL.parts(1.0 / self.members.len() as f64)
+    }
+
     pub(crate) fn log_founding(&mut self, cx: &mut Context, step: Founding) {
-        self.founding_steps += 1;
-        self.order(cx, HostOrder::Founding(step));
+        for (host, range) in self.numbers().zip(self.first_ranges()) {
+            self.founding_steps += 1;
+            self.order_one(cx, host, HostOrder::Founding(range, step.clone()));
+        }
+    }
+
+    /// Runs those shards. They are in the table at once, so that their mail follows the order.
+    pub(crate) fn found(&mut self, cx: &mut Context, shards: Vec<ShardRecord>) {
+        for (host, record) in self.numbers().zip(shards) {
+            self.note_opened(cx, record, (host, Default::default()));
+            self.order_one(cx, host, HostOrder::Found(record));
+        }
     }
 
     /// Whether the log has committed each step that was ordered so far.

@@ -86,8 +86,9 @@ pub(crate) enum HostOrder {
         before: Vec<ShardRecord>,
         after: Vec<ShardRecord>,
     },
-    Founding(Founding),
-    /// Run the cluster's first shard.
+    /// A step of founding the cluster, for this host's part of it.
+    Founding(Range, Founding),
+    /// Run one of the cluster's first shards.
     Found(ShardRecord),
 
     /// Take the cut for a checkpoint, whose index is whole or not.
@@ -107,7 +108,7 @@ pub(crate) enum HostOrder {
     Treat(Ticket, ActorName, Arc<OrderedRemedy>),
 }
 
-/// What a founder logs before the directory says that it has the first shard.
+/// What a founder logs before the directory says that it has the first shards.
 #[derive(Clone)]
 pub(crate) enum Founding {
     /// Where the store has some actors of a backup.
@@ -210,15 +211,16 @@ impl Partition {
                 handoffs.take_back(&mut Parts { cx, log, host }, record, is_interrupted)
             }
             HostOrder::Reshape { before, after } => host.reshape(cx, log, &before, &after),
-            HostOrder::Founding(step) => {
+            HostOrder::Founding(range, step) => {
                 match step {
                     Founding::Restore(places) => {
-                        places.into_iter().for_each(|(id, it)| host.log_place(cx, log, id, it))
+                        let own = places.into_iter().filter(|(id, _)| range.contains(*id));
+                        own.for_each(|(id, it)| host.log_place(cx, log, id, it))
                     }
                     Founding::Hold(generation) => {
-                        log.append(&Record::Hold { range: Range::ALL, generation });
+                        log.append(&Record::Hold { range, generation });
                     }
-                    Founding::GiveUp => host.turn_away(cx, log, Range::ALL),
+                    Founding::GiveUp => host.turn_away(cx, log, range),
                 }
                 log.report_at_commit(HostReport::FoundingStep);
             }

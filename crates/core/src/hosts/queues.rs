@@ -135,7 +135,6 @@ impl Hosts {
             List(_, request) => self.host_of(request.from),
             Show(_, actor) | Peek(_, actor) => of_actor(actor),
             Treat(_, actor, ordered) => of_actor(&ordered.subject(actor)),
-            Founding(_) | Found(_) => HostNumber::FIRST,
             _ => return None,
         })
     }

@@ -90,6 +90,19 @@ impl Hosts {
         next.record.range.contains(actor).then_some(next)
     }
 
+    /// For each host, the share of all ids that it has in these shards.
+    pub(crate) fn shares_of<'a>(&self, shards: impl Iterator<Item = &'a Shard>) -> Vec<f64> {
+        let mut shares = vec![0.0; self.members.len()];
+        shards.for_each(|it| shares[it.host.index()] += it.record.range.share());
+        shares
+    }
+
+    /// The host with the largest of those shares, and its share.
+    pub(crate) fn fullest<'a>(&self, shards: impl Iterator<Item = &'a Shard>) -> (HostNumber, f64) {
+        let all = self.numbers().zip(self.shares_of(shards));
+        all.max_by(|a, b| a.1.total_cmp(&b.1)).expect("a node has a host")
+    }
+
     pub(super) fn shard_mut(&mut self, range: Range) -> &mut Shard {
         self.shards.get_mut(&range.last).expect("the shard was reported to be here")
     }
@@ -157,6 +170,10 @@ impl Hosts {
         after: Vec<ShardRecord>,
     ) {
         let host = self.host_of(before[0].range.first);
+        assert!(
+            before.iter().all(|it| self.host_of(it.range.first) == host),
+            "{before:?} lie on two hosts"
+        );
         let old = before.iter().filter_map(|old| self.shards.remove(&old.range.last));
         let hold = old.map(|shard| shard.hold).max().unwrap_or_default();
         let shard = |record| Shard::new(cx, record, (host, hold), Stage::Reshaping);

@@ -74,7 +74,7 @@ impl Proxy {
     pub(crate) fn run(&mut self, cx: &mut Context, writer: NodeId, id: TxnId, txn: Txn) {
         let key = match &txn.write[..] {
             [(key, _)] => key,
-            [(founded, _), (shard, _)] if founded == records::FOUNDED => shard,
+            [(founded, _), (shard, _), ..] if founded == records::FOUNDED => shard,
             _ => return,
         };
         // A write that found no answer here would keep this node's own shards from being fenced.

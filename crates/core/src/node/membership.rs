@@ -12,7 +12,7 @@ use crate::cluster::upgrade;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::RestartReason;
-use crate::hosts::{Founding, HostOrder, Hosts};
+use crate::hosts::{Founding, Hosts};
 use crate::ids::{AddressKey, Generation, Range};
 use crate::log::{Chain, Log};
 use crate::placement::Drain;
@@ -31,7 +31,7 @@ pub(crate) enum Membership {
     Restoring(Box<Restore>, Origin),
     /// The backup can't be read, for this reason.
     Unrestorable(DataError),
-    /// The log must hold the first shard before the directory may say so.
+    /// The log must hold the first shards before the directory may say so.
     Logging(Origin),
     Founding(Write, Origin),
     Founded,
@@ -60,13 +60,10 @@ impl Origin {
         Self { key: backup.address_key, generation, is_backup: true }
     }
 
-    fn shard(self, cx: &Context) -> ShardRecord {
-        ShardRecord {
-            range: Range::ALL,
-            owner: cx.me.id,
-            generation: self.generation,
-            source: None,
-        }
+    fn shards(self, cx: &Context, hosts: &Hosts) -> Vec<ShardRecord> {
+        let (owner, generation) = (cx.me.id, self.generation);
+        ShardRecord { range: Range::ALL, owner, generation, source: None }
+            .split(hosts.first_ranges())
     }
 
     fn log(self, cx: &mut Context, hosts: &mut Hosts) -> Membership {
@@ -99,7 +96,7 @@ impl Membership {
         Some(Warning::Unrestorable(why.clone()).to_string())
     }
 
-    /// A founding may have won unheard, and then nobody else would ever run the first shard.
+    /// A founding may have won unheard, and then nobody else would ever run the first shards.
     pub(crate) fn tick(&self, cx: &mut Context) {
         if let Self::Founding(write, _) = *self {
             cx.run_elsewhere_if_cut_off(write);
@@ -180,14 +177,15 @@ impl Membership {
                     .into_iter()
                     .filter(|(id, _)| *id != cx.me.id && !cx.view.is_dead(*id));
                 expect.extend(others.map(|(id, name)| records::live(name, id)));
-                let write = vec![founded, origin.shard(cx).entry()];
+                let mut write = vec![founded];
+                write.extend(origin.shards(cx, hosts).iter().map(ShardRecord::entry));
                 Self::Founding(cx.submit(Txn { expect, write }), origin)
             }
             Self::Founding(write, origin) => match cx.writes.verdict(write) {
                 None => return,
                 Some(Verdict::Won) => {
                     hosts.change_setup(cx, |setup| setup.key = origin.key);
-                    hosts.order(cx, HostOrder::Found(origin.shard(cx)));
+                    hosts.found(cx, origin.shards(cx, hosts));
                     Self::Founded
                 }
                 Some(Verdict::Lost(_)) => {

@@ -175,8 +175,8 @@ impl Balancer {
 /// Gives part of this node's surplus to the emptiest node.
 fn share_out(cx: &mut Context, hosts: &Hosts, unwanted: &mut Vec<Range>) -> Option<Choice> {
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
-    let idle = hosts.shards().filter(|shard| shard.is_idle());
-    let mine = idle.map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
+    let idle = || hosts.shards().filter(|shard| shard.is_idle());
+    let mine = idle().map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
     if mine < NOTHING / LENIENCE {
         return None;
     }
@@ -207,7 +207,12 @@ fn share_out(cx: &mut Context, hosts: &Hosts, unwanted: &mut Vec<Range>) -> Opti
     let count = ((mine / wanted) as usize)
         .min(lacks.iter().filter(|it| *it * unit * OVERSIZE >= wanted).count());
     let purpose = Purpose::Balance(shares.due(taker.identity()) + allowed);
-    give(hosts, unwanted, Piece { wanted, largest, count }, target, purpose)
+    // A host that can fill one of the target's does so in one piece, as a founder's do.
+    let of_a_host = |node: &Identity| shares.due(node) / node.hosts.max(1) as f64;
+    let spare = hosts.fullest(idle()).1 - of_a_host(&cx.me);
+    let whole = Some(of_a_host(taker.identity())).filter(|it| *it < wanted.min(spare) * LENIENCE);
+    let share = shares::grain(&cx.view).max(whole.unwrap_or(0.0));
+    give(hosts, unwanted, Piece { wanted, largest, count }.cut_to(share), target, purpose)
 }
 
 /// The shares of what a node is about to give away.
@@ -224,9 +229,17 @@ impl Piece {
     pub(super) fn about(wanted: f64) -> Self {
         Self { wanted, largest: wanted * OVERSIZE, count: 1 }
     }
+
+    /// As much, in pieces of this `share` at most.
+    fn cut_to(self, share: f64) -> Self {
+        let (wanted, count) = (self.wanted.min(share), (self.wanted / share).max(1.0));
+        let largest = self.largest.min(share * OVERSIZE);
+        Self { wanted, largest, count: self.count * count.round() as usize }
+    }
 }
 
-/// Moves a shard that is such a piece, or first splits one off. The `unwanted` are offered again once no other is left.
+/// Moves a shard of the fullest host that is such a piece, or first splits one off. The `unwanted` are offered again
+/// once no other is left.
 pub(super) fn give(
     hosts: &Hosts,
     unwanted: &mut Vec<Range>,
@@ -239,7 +252,8 @@ pub(super) fn give(
         unwanted.clear();
     }
     let may_go = |shard: &&Shard| shard.is_idle() && !unwanted.contains(&shard.record().range);
-    let idle = || hosts.shards().filter(may_go).map(|shard| shard.record());
+    let (fullest, _) = hosts.fullest(hosts.shards().filter(may_go));
+    let idle = || hosts.shards().filter(|it| may_go(it) && it.host == fullest).map(Shard::record);
     let by_share = |a: &ShardRecord, b: &ShardRecord| a.range.share().total_cmp(&b.range.share());
     let fitting = idle().filter(|shard| shard.range.share() <= largest).max_by(by_share);
     let larger = idle().filter(|shard| shard.range.share() > largest).min_by(by_share);

@@ -50,7 +50,8 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts, unwanted: &mut Vec<Range>) -
     if hosts.departing().next().is_some() || canaries(&cx.view).next().is_none() {
         return None;
     }
-    let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
+    let (shares, unit) =
+        (Shares::of(&cx.view), shares::move_unit(&cx.view).min(shares::grain(&cx.view)));
     if cx.me.canary_share().is_some() {
         must_give(&cx.view, &shares, &cx.me).then_some(())?;
         let target = placer::pick_by_share(cx, std::iter::empty(), takes_from(&cx.me))?;

@@ -25,11 +25,13 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
     let measures = idle.map(|it| (it.record(), it.measure));
     let (shard, Measure { load, actors, .. }) = measures.min_by_key(|it| Reverse(it.1.load.cpu))?;
     let (range, capacity) = (shard.range, Load::capacity(&cx.config));
-    let (units, promised) = (range.parts(shares::move_unit(&cx.view)), hosts.promised(cx));
+    let units = shares::cut(&cx.view, range);
+    let promised = hosts.promised(cx);
     if units.len() > 1 {
         let count = match load.is_large(capacity) {
             true => units.len(),
             false => light_parts((&cx.config.tuning, cx.view.totals.living), load, actors)
+                .max(range.parts(shares::grain(&cx.view)).len())
                 .min(units.len()),
         };
         return match count {

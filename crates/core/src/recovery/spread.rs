@@ -7,6 +7,7 @@
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
 use crate::api::tuning::liveness::WATCHERS;
+use crate::cluster::shares;
 use crate::cluster::view::{Member, View};
 use crate::ids::NodeId;
 
@@ -69,7 +70,7 @@ pub(super) fn surviving_keeper(view: &View, dead: &Member) -> Option<NodeId> {
 #[derive(Debug)]
 pub(super) struct Targets {
     pub(super) nodes: Vec<NodeId>,
-    /// The share of all ids that each should get.
+    /// The share of all ids that each piece should have.
     pub(super) part: f64,
 }
 
@@ -77,7 +78,10 @@ impl Targets {
     /// A node that has restarted takes its own shards back. Many others deal the active nodes out among them.
     pub(super) fn of(view: &View, dead: &Identity) -> Option<Self> {
         if let Some(run) = next_run(view, dead) {
-            return Some(Self { nodes: vec![run.id()], part: 1.0 });
+            return Some(Self {
+                nodes: vec![run.id()],
+                part: shares::of_a_host(view).unwrap_or(1.0),
+            });
         }
         if !are_many_dead(view) {
             return None;
@@ -88,6 +92,9 @@ impl Targets {
         let place = all_dead.binary_search(&dead.id).ok()?.checked_rem(active.len())?;
         let nodes = Vec::from_iter(active.iter().copied().skip(place).step_by(all_dead.len()));
         let part = 1.0 / (active.len() + all_dead.len()) as f64 / nodes.len() as f64;
-        Some(Self { nodes, part })
+        // A node that gets several nodes' shards has enough large pieces for all its hosts.
+        let large = shares::of_a_host(view).filter(|_| all_dead.len() > active.len());
+        let most = large.unwrap_or_else(|| shares::grain(view));
+        Some(Self { nodes, part: part.max(shares::move_unit(view)).min(most) })
     }
 }

@@ -7,7 +7,7 @@ use decant_core::api::door::DoorId;
 use decant_core::api::operator::{Command, Phase};
 use decant_core::ids::NodeId;
 
-use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell, tell_with, tell_with_any_hosts};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::{Deed, address};
@@ -702,7 +702,7 @@ fn a_node_without_the_directory_finds_a_detour_after_all_others_have_restarted()
 /// Its founding wins, and it loses the directory before it hears so.
 #[test]
 fn the_first_shard_opens_though_its_founder_alone_has_lost_the_directory() {
-    tell_with(
+    tell_with_any_hosts(
         |plan| plan.early = true,
         |world| {
             world.directory.cuts_the_founder = true;

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell, tell_with, tell_with_any_hosts};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
@@ -170,7 +170,7 @@ fn a_silent_actor_that_holds_the_whole_pool_leaves_room_for_letters_to_others() 
         plan.actors = WRITERS + 2;
         plan.config.letter_backlog_bytes = 500_000;
     };
-    tell_with(adjust, |world| {
+    tell_with_any_hosts(adjust, |world| {
         let [silent, other] = [WRITERS, WRITERS + 1];
         world.put_to_bed(silent)?;
         world.put_to_bed(other)?;

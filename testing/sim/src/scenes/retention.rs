@@ -5,7 +5,7 @@ use std::time::Duration;
 use decant_core::api::access::AccessLimits;
 use decant_wire::Code;
 
-use super::stage::{Seat, perform, plan, seeds, tell_with};
+use super::stage::{Seat, perform, plan, seeds, tell_with, tell_with_any_hosts};
 use crate::agenda::SECOND;
 use crate::check::{ChannelLog, Input, Verdict, Violation, ensure};
 use crate::game::{Deed, Occasion, address};
@@ -154,7 +154,7 @@ fn a_client_is_not_closed_for_what_its_node_is_slow_to_deliver_and_no_actor_wait
 /// The node's pool has 1 MiB, and each room alone is within its half of that.
 #[test]
 fn actors_retain_no_more_pushes_together_than_their_node_has_room_for() {
-    tell_with(
+    tell_with_any_hosts(
         |plan| plan.config.memory_bytes = 8 << 20,
         |world| {
             let mut rooms = Vec::new();
@@ -268,7 +268,7 @@ fn asks_run(world: &World) -> usize {
 
 #[test]
 fn readers_who_ask_for_many_times_their_nodes_pool_at_once_all_get_it() {
-    tell_with(little_memory, |world| {
+    tell_with_any_hosts(little_memory, |world| {
         let seats = (0..24).map(|it| sit_at_many(world, it, 1)).collect::<Result<Vec<_>, _>>()?;
         let (seats, before) = (seats.concat(), asks_run(world));
         for seat in &seats {
@@ -380,7 +380,7 @@ fn a_reader_whose_messages_have_it_pushed_more_than_its_actor_retains_is_not_clo
 /// An actor may retain 2 MiB, and all 4 MiB. The honest listener is further behind than the other is in any room.
 #[test]
 fn an_account_that_listens_in_many_rooms_and_confirms_nothing_costs_no_other_its_retention() {
-    tell_with(little_memory, |world| {
+    tell_with_any_hosts(little_memory, |world| {
         let (honest, seats) = (sit_at_many(world, 0, 1)?[0], sit_at_many(world, 1, 12)?);
         for (number, listener) in (0..).zip([honest].iter().chain(&seats)) {
             let speaker = world.sit_at(0, ROOM + 100 * number)?;
@@ -406,7 +406,7 @@ fn accounts_whose_unread_answers_fill_a_node_are_closed_in_the_end_and_no_other(
         // Or their gateways would end the connections, and they would read on new ones.
         plan.config.tuning.credit.output_pool_bytes = 1 << 30;
     };
-    tell_with(adjust, |world| {
+    tell_with_any_hosts(adjust, |world| {
         let (reader, mut seats) = (sit_at_many(world, 0, 1)?[0], Vec::new());
         for number in 0..5 {
             let seat = sit_at_many(world, number, 1)?[0];

@@ -188,6 +188,7 @@ impl World {
             versions,
             created_only_by: Default::default(),
             cores: self.plan.config.workers,
+            hosts: config.tuning.hosts.count,
             canary_millionths: self.machines[host].canary_millionths,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
             terms: (&config).into(),

@@ -135,7 +135,10 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub(crate) fn new(plan: Plan, trace: Trace) -> Self {
+    pub(crate) fn new(mut plan: Plan, trace: Trace) -> Self {
+        if let Some(count) = std::env::var("STORY_HOSTS").ok().filter(|_| cfg!(test)) {
+            plan.config.tuning.hosts.count = count.parse().expect("STORY_HOSTS is a number");
+        }
         let history = Arc::new(Mutex::new(History::default()));
         Self {
             rng: Rng::with_seed(plan.seed),

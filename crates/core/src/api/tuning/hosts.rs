@@ -13,6 +13,8 @@ variable! {
     longest_stall: Duration = Duration::ZERO;
 }
 
-/// An arriving shard goes to the host of an adjacent one, with which it can be merged, unless that host has this many
-/// units of a move more than another.
-pub(crate) const UNITS_FOR_A_NEIGHBOUR: f64 = 2.0;
+/// A shard that moves has at most one part in this many of a host's fair share. So no host ends with much more than
+/// that part beyond the others.
+pub(crate) const GRAINS_PER_HOST: f64 = 4.0;
+/// Among how many locks the players' debts are divided, at most.
+pub(crate) const MOST_LOTS: usize = 32;

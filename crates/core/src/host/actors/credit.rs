@@ -18,10 +18,9 @@ use crate::api::tuning::credit::{
     Credit as Tuning, LETTER_BACKLOGS_PER_NODE, LINGERING_BYTES, LINGERING_POOL_BYTES,
     MAIL_PARTS_TO_NARROW,
 };
-use crate::host::Journal;
-
 use crate::context::Context;
 use crate::host::shard::Shards;
+use crate::host::{Commons, Journal};
 use crate::ids::{ActorId, Range, StreamId};
 use crate::mail::{Envelope, Expiry, Mail, Numbered, Origin, Outgoing, SessionMail};
 use crate::pool::Pool;
@@ -30,8 +29,6 @@ use crate::pool::Pool;
 #[derive(Clone, Default)]
 pub(in crate::host) struct Pools {
     mail: Pool,
-    /// All mail that waits for turns, with what the allowances cover.
-    all_mail: Pool,
     letters: Pool,
     lingering: Pool,
 }
@@ -40,7 +37,8 @@ pub(in crate::host) struct Pools {
 pub(super) struct Credit {
     pools: Pools,
     laggards: Laggards,
-
+    /// All mail that waits for this host's turns, with what the allowances cover.
+    all_mail: Pool,
     /// The actors that have turned senders away, which each tick looks at.
     listed: VecDeque<ActorId>,
 }
@@ -85,11 +83,16 @@ fn letter_pool_bytes(cx: &Context) -> usize {
 impl crate::host::Host {
     /// Whether so much mail waits for turns that the gateways should [send less](crate::gateway::flight).
     pub(crate) fn holds_much_mail(&self, cx: &Context) -> bool {
-        self.actors.credit.pools.all_mail.free(mail_pool_bytes(cx) / MAIL_PARTS_TO_NARROW) == 0
+        let bytes = self.actors.mail_bytes() + self.actors.shares.mail.elsewhere() as usize;
+        bytes >= mail_pool_bytes(cx) / MAIL_PARTS_TO_NARROW
     }
 }
 
 impl Credit {
+    pub(super) fn sharing(Commons { pools, laggards, .. }: &Commons) -> Self {
+        Self { pools: pools.clone(), laggards: laggards.clone(), ..Self::default() }
+    }
+
     /// Whether the actor has room for this mail. If not, its sender is called back later.
     fn admits(&mut self, cx: &Context, slot: &mut Slot, envelope: &Envelope) -> bool {
         let Some(message) = envelope.numbered() else { return true };
@@ -133,7 +136,7 @@ impl Credit {
     fn draw_mail(&mut self, tuning: &Tuning, account: &mut Account) {
         let beyond = account.held.iter().map(|it| it.saturating_sub(tuning.allowance_bytes));
         self.pools.mail.draw(&mut account.drawn.mail, beyond.sum());
-        self.pools.all_mail.draw(&mut account.drawn.all_mail, account.held.iter().sum());
+        self.all_mail.draw(&mut account.drawn.all_mail, account.held.iter().sum());
     }
 
     /// Gives back all that a lost or departed actor has drawn. Those whom it has turned away go on waiting.
@@ -146,7 +149,7 @@ impl Credit {
     /// Gives back all that an actor has drawn.
     pub(super) fn close(&mut self, account: &mut Account) {
         self.pools.mail.draw(&mut account.drawn.mail, 0);
-        self.pools.all_mail.draw(&mut account.drawn.all_mail, 0);
+        self.all_mail.draw(&mut account.drawn.all_mail, 0);
         self.pools.letters.draw(&mut account.drawn.letters, 0);
         self.laggards.count(&mut account.drawn.by_receiver, Backlogs::default());
         self.pools.lingering.draw(&mut account.drawn.lingering, 0);
@@ -234,8 +237,8 @@ impl Call {
 }
 
 impl Actors {
-    pub(in crate::host) fn drawing_on(pools: Pools) -> Self {
-        Self { credit: Credit { pools, ..Credit::default() }, ..Self::default() }
+    pub(in crate::host) fn mail_bytes(&self) -> usize {
+        self.credit.all_mail.drawn()
     }
 
     /// Gives an actor mail, if it has room for that, and has it visited.
@@ -275,11 +278,11 @@ impl Actors {
     pub(in crate::host) fn room_for_letters(&self, cx: &Context) -> LetterRoom {
         let (Credit { pools: Pools { letters, .. }, laggards, .. }, most) =
             (&self.credit, cx.config.letter_backlog_bytes);
-        let pool = letter_pool_bytes(cx);
-        let [least, usual] = [pool, pool.saturating_add(laggards.excess_bytes())].map(|pool| {
+        let (pool, (laggards, excess_bytes)) = (letter_pool_bytes(cx), laggards.all());
+        let [least, usual] = [pool, pool.saturating_add(excess_bytes)].map(|pool| {
             (cx.config.tuning.credit.allowance_bytes + letters.free(pool)).max(1).min(most)
         });
-        LetterRoom { usual, least, laggards: laggards.all() }
+        LetterRoom { usual, least, laggards }
     }
 
     /// How much lingering work an actor may have.

@@ -19,12 +19,15 @@ use decant_wire::Address;
 use self::agenda::Agenda;
 use self::credit::Credit;
 pub(super) use self::credit::Pools;
+pub(super) use self::laggards::Laggards;
+pub(super) use self::retention::Retention;
 pub(super) use self::slot::{Slot, SnapshotJob, Stay};
 pub(super) use self::state::{Need, Obstacle, State};
 pub(crate) use self::stopped::{Stopped, StoppedActors};
 pub(super) use self::table::Skip;
 use self::table::Table;
 pub(super) use self::usage::Usage;
+use super::commons::{Commons, Shares};
 use super::shard::Shards;
 use crate::actor::Actor;
 use crate::api::errors::DataError;
@@ -45,11 +48,17 @@ pub(super) struct Actors {
     pub(super) agenda: Agenda,
     credit: Credit,
     pub(super) memory: memory::Ledger,
-    pub(super) retention: retention::Ledger,
+    pub(super) retention: Retention,
+    pub(super) shares: Shares,
     pub(super) spare: spare::Spare,
 }
 
 impl Actors {
+    pub(super) fn sharing(commons: &Commons) -> Self {
+        let (retention, shares) = (commons.retention.clone(), commons.shares.clone());
+        Self { credit: Credit::sharing(commons), retention, shares, ..Self::default() }
+    }
+
     pub(super) fn len(&self) -> usize {
         self.by_id.len()
     }

@@ -3,8 +3,12 @@
 //! Answers and pushes each have a pool, so that neither is punished for the other. Too many answers make
 //! asks wait: a player's own at its *quota*, and everybody's only when the pool is full. Too many pushes
 //! close channels, at the actor that retains most of them.
+//!
+//! All hosts share the sums. Only an actor that retains more than its sessions' allowances takes their lock.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -14,19 +18,99 @@ use crate::api::access::SubjectId;
 use crate::api::config::Config;
 use crate::host::shard::Shards;
 use crate::ids::ActorId;
+use crate::pool::lock;
+
+/// One host's part. Another host's begins as a clone.
+#[derive(Clone, Default)]
+pub(in crate::host) struct Retention {
+    node: Arc<Shared>,
+    /// The bytes of each of this host's actors that is in the ledger, and their sum.
+    own: BTreeMap<ActorId, usize>,
+    bytes: usize,
+    /// The holds that each actor has turned messages away for.
+    waiting: BTreeMap<ActorId, FxHashSet<Hold>>,
+    /// What was answered by the last tick. The next takes it for counted, since a visit can be given up.
+    answered_at_tick: usize,
+    alerts_seen: usize,
+}
 
 #[derive(Default)]
-pub(in crate::host) struct Ledger {
+struct Shared {
+    ledger: Mutex<Ledger>,
+    /// The ledger's sum of answers, which each visit needs.
+    answers: AtomicUsize,
+    /// How much of all that was [answered](crate::actor::Limits::answered) the reports have yet told of.
+    counted: AtomicUsize,
+    /// How often a host has found a new hold, or has left an order for another.
+    alerts: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Ledger {
     /// The last report of each actor that retains anything, and the sums of those.
     actors: BTreeMap<ActorId, Retained>,
     players: FxHashMap<SubjectId, Weights>,
     all: Weights,
-    /// The holds that each actor has turned messages away for.
-    waiting: BTreeMap<ActorId, FxHashSet<Hold>>,
-    /// How much of all that was [answered](crate::actor::Limits::answered) the reports have yet told of.
-    counted: usize,
-    /// What was answered by the last tick. The next takes it for counted, since a visit can be given up.
-    answered_at_tick: usize,
+    /// The orders that the hosts of these actors have yet to pass on.
+    orders: BTreeMap<ActorId, Shed>,
+}
+
+impl Shared {
+    fn change<T>(&self, change: impl FnOnce(&mut Ledger) -> T) -> T {
+        let mut ledger = lock(&self.ledger);
+        let result = change(&mut ledger);
+        self.answers.store(ledger.all.answers, Relaxed);
+        result
+    }
+}
+
+impl Retention {
+    pub(in crate::host) fn bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    /// Whether it counts anything for this actor.
+    pub(in crate::host) fn has(&self, id: ActorId) -> bool {
+        self.own.contains_key(&id)
+    }
+
+    pub(super) fn forget(&mut self, id: ActorId) {
+        self.waiting.remove(&id);
+        self.count(id, Retained::default());
+    }
+
+    /// Returns whether the actor is in the ledger now.
+    fn count(&mut self, id: ActorId, new: Retained) -> bool {
+        let bytes = (!is_nothing(&new)).then_some(new.all.answers + new.all.pushes);
+        let old = self.own.remove(&id);
+        self.own.extend(bytes.map(|bytes| (id, bytes)));
+        self.bytes = self.bytes + bytes.unwrap_or(0) - old.unwrap_or(0);
+        if old.or(bytes).is_some() {
+            self.node.change(|ledger| {
+                ledger.orders.remove(&id);
+                ledger.set(id, new);
+            });
+        }
+        bytes.is_some()
+    }
+
+    pub(in crate::host) fn may_answer_upto(&self, config: &Config) -> usize {
+        self.node.counted.load(Relaxed) + quota(config, self.node.answers.load(Relaxed))
+    }
+
+    pub(in crate::host) fn alert_other_hosts(&mut self) {
+        let earlier = self.node.alerts.fetch_add(1, Relaxed);
+        self.alerts_seen += usize::from(self.alerts_seen == earlier);
+    }
+}
+
+/// What one player may have of answers. Half of the pool is for those who have none, one at a time.
+fn quota(config: &Config, all_answers: usize) -> usize {
+    if all_answers <= config.retention_pool_bytes() / 2 { config.quota_bytes() } else { 0 }
+}
+
+fn is_nothing(retained: &Retained) -> bool {
+    retained.all == Weights::default() && retained.players.is_empty()
 }
 
 impl Ledger {
@@ -45,34 +129,9 @@ impl Ledger {
                 self.players.insert(player, sum);
             }
         }
-        if new.all != Weights::default() || !new.players.is_empty() {
+        if !is_nothing(&new) {
             self.actors.insert(id, new);
         }
-    }
-
-    pub(in crate::host) fn bytes(&self) -> u64 {
-        (self.all.answers + self.all.pushes) as u64
-    }
-
-    /// Whether it counts anything for this actor.
-    pub(in crate::host) fn has(&self, id: ActorId) -> bool {
-        self.actors.contains_key(&id)
-    }
-
-    pub(super) fn forget(&mut self, id: ActorId) {
-        self.set(id, Retained::default());
-        self.waiting.remove(&id);
-    }
-
-    /// What one player may have of answers. Half of the pool is for those who have none, one at a time.
-    fn quota(&self, config: &Config) -> usize {
-        let has_room = self.all.answers <= config.retention_pool_bytes() / 2;
-        if has_room { config.quota_bytes() } else { 0 }
-    }
-
-    pub(in crate::host) fn may_answer_upto(&mut self, config: &Config, setup: &Setup) -> usize {
-        self.counted = self.counted.min(setup.retention.answered());
-        self.counted + self.quota(config)
     }
 
     /// The holds that are due for these players, and for all.
@@ -83,7 +142,7 @@ impl Ledger {
     ) -> impl Iterator<Item = Hold> + 'a {
         let own = players.flat_map(|player| {
             let Weights { answers, pushes, .. } = self.players[player];
-            let asks = (answers > self.quota(config)).then_some(Hold::AsksOf(*player));
+            let asks = (answers > quota(config, self.all.answers)).then_some(Hold::AsksOf(*player));
             [asks, (answers + pushes > config.quota_bytes()).then_some(Hold::ChannelsOf(*player))]
         });
         let is_full = self.all.answers > config.retention_pool_bytes();
@@ -138,22 +197,59 @@ impl Actors {
     pub(in crate::host) fn count_retained(
         &mut self,
         config: &Config,
+        setup: &Setup,
         shards: &Shards,
         (id, report): (ActorId, &mut Report),
     ) -> Vec<Hold> {
+        let retention = &mut self.retention;
         if !report.held_by.is_empty() {
-            self.retention.waiting.entry(id).or_default().extend(report.held_by.drain(..));
+            retention.waiting.entry(id).or_default().extend(report.held_by.drain(..));
         }
-        let Some(retained) = report.retained.take() else { return Vec::new() };
-        self.retention.counted += report.answered;
-        self.retention.set(id, retained);
-        while let Some((slow, order)) = self.retention.next_to_shed(config, id) {
+        if !report.retained.take().is_some_and(|it| retention.count(id, it)) {
+            return Vec::new();
+        }
+        let (holds, has_orders) = retention.node.change(|ledger| {
+            let counted = retention.node.counted.load(Relaxed) + report.answered;
+            retention.node.counted.store(counted.min(setup.retention.answered()), Relaxed);
+            while let Some((slow, order)) = ledger.next_to_shed(config, id) {
+                ledger.orders.insert(slow, order);
+            }
+            let players = ledger.actors.get(&id).into_iter().flat_map(|it| &it.players);
+            (ledger.holds(config, players.map(|it| &it.0)).collect(), !ledger.orders.is_empty())
+        });
+        if has_orders && self.pass_orders_on(shards) {
+            self.retention.alert_other_hosts();
+        }
+        holds
+    }
+
+    /// Has this host's actors shed what they must. Returns whether orders are left for other hosts.
+    fn pass_orders_on(&mut self, shards: &Shards) -> bool {
+        let Retention { node, own, .. } = &self.retention;
+        let (orders, are_left) = node.change(|Ledger { orders, .. }| {
+            let own = Vec::from_iter(orders.extract_if(.., |id, _| own.contains_key(id)));
+            (own, !orders.is_empty())
+        });
+        for (slow, order) in orders {
             self.get_mut(slow).into_iter().for_each(|slot| slot.chores.shed = Some(order));
             self.make_urgent(slow);
             self.look_ahead(shards, slow);
         }
-        let players = self.retention.actors.get(&id).into_iter().flat_map(|it| &it.players);
-        self.retention.holds(config, players.map(|it| &it.0)).collect()
+        are_left
+    }
+
+    /// If another host has raised an alert, takes its orders, and returns the holds that are due.
+    pub(in crate::host) fn follow_other_hosts(
+        &mut self,
+        config: &Config,
+        shards: &Shards,
+    ) -> Vec<Hold> {
+        let alerts = self.retention.node.alerts.load(Relaxed);
+        if std::mem::replace(&mut self.retention.alerts_seen, alerts) == alerts {
+            return Vec::new();
+        }
+        self.pass_orders_on(shards);
+        self.retention.node.change(|ledger| ledger.holds(config, ledger.players.keys()).collect())
     }
 
     /// Returns the holds that are still due, and has those called back who have waited for another.
@@ -163,11 +259,13 @@ impl Actors {
         setup: &Setup,
         shards: &Shards,
     ) -> FxHashSet<Hold> {
-        let ledger = &mut self.retention;
-        let answered = std::mem::replace(&mut ledger.answered_at_tick, setup.retention.answered());
-        ledger.counted = ledger.counted.max(answered);
-        let holds = FxHashSet::from_iter(ledger.holds(config, ledger.players.keys()));
-        let freed = ledger.waiting.extract_if(.., |_, own| !own.is_subset(&holds));
+        let Retention { node, waiting, answered_at_tick, .. } = &mut self.retention;
+        let answered = std::mem::replace(answered_at_tick, setup.retention.answered());
+        let holds = node.change(|ledger| {
+            node.counted.fetch_max(answered, Relaxed);
+            FxHashSet::from_iter(ledger.holds(config, ledger.players.keys()))
+        });
+        let freed = waiting.extract_if(.., |_, own| !own.is_subset(&holds));
         for (id, _) in Vec::from_iter(freed) {
             self.get_mut(id).into_iter().for_each(|slot| slot.chores.call_back = true);
             self.look_ahead(shards, id);

@@ -20,14 +20,10 @@ use crate::api::tuning::usage::SLOT_BYTES;
 use crate::context::Context;
 use crate::host::actors::{Actors, Need, Obstacle, State};
 use crate::ids::{ActorId, Range};
-use crate::pool::Pool;
 use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Admission {
-    /// What all hosts have told of their actors' size, and this one's part of that.
-    pool: Pool,
-    drawn: usize,
     /// The sleepers that wait for room. One that has left its line since is passed over.
     lines: [VecDeque<ActorId>; Need::ALL.len()],
     /// Counts the admissions for background work, whose lines take turns.
@@ -43,12 +39,6 @@ pub(super) struct Admission {
     is_half_full: bool,
 }
 
-impl Admission {
-    pub(super) fn new(pool: Pool) -> Self {
-        Self { pool, ..Self::default() }
-    }
-}
-
 impl Storage {
     fn budget_bytes(&self, cx: &Context) -> u64 {
         self.admission.measured_bytes.unwrap_or(cx.config.budget_bytes)
@@ -61,12 +51,17 @@ impl Storage {
 
     /// The same for all hosts, as far as the others have told.
     fn used_bytes(&self, actors: &Actors) -> u64 {
-        self.own_bytes(actors) + (self.admission.pool.drawn() - self.admission.drawn) as u64
+        self.own_bytes(actors) + actors.shares.memory.elsewhere()
     }
 
-    pub(in crate::host) fn tell_of_memory(&mut self, actors: &Actors) {
-        let bytes = self.own_bytes(actors) as usize;
-        self.admission.pool.draw(&mut self.admission.drawn, bytes);
+    pub(in crate::host) fn tell_of_shares(&self, actors: &mut Actors) {
+        let in_line = self.admission.lines.iter().map(VecDeque::len).sum::<usize>();
+        let (bytes, Actors { shares, memory, .. }) = (self.own_bytes(actors), actors);
+        shares.memory.tell(bytes);
+        shares.waiting.tell((in_line + memory.unborn) as u64);
+        shares.incoming.tell(memory.incoming_bytes);
+        shares.idle.tell(self.crowding.bytes);
+        shares.unstored.tell(self.checkpoints.awaited_bytes());
     }
 
     /// Corrects the budget by what the process really takes. A game's structs may be far larger or smaller than
@@ -98,9 +93,10 @@ impl Storage {
         self.free_bytes(cx, actors, Need::Job) == 0
     }
 
-    /// Whether somebody waits for that reason.
+    /// Whether somebody waits for that reason, at any host.
     pub(in crate::host) fn is_starved(&self, cx: &Context, actors: &Actors) -> bool {
-        self.is_short(cx, actors) && (actors.memory.unborn > 0 || self.is_anyone_waiting())
+        let waits_here = actors.memory.unborn > 0 || self.is_anyone_waiting();
+        self.is_short(cx, actors) && (waits_here || actors.shares.waiting.elsewhere() > 0)
     }
 
     pub(super) fn has_room_for_regulars(&self) -> bool {
@@ -114,7 +110,8 @@ impl Storage {
     pub(in crate::host) fn has_room(&self, cx: &Context, actors: &Actors, need: Need) -> bool {
         // A store that is away won't catch up, so then only the budget counts.
         let is_store_behind = || {
-            self.checkpoints.awaited_bytes() > cx.config.idle_bytes().saturating_mul(2)
+            self.checkpoints.awaited_bytes() + actors.shares.unstored.elsewhere()
+                > cx.config.idle_bytes().saturating_mul(2)
                 && cx.store.trouble(cx.now.instant).is_none()
         };
         self.free_bytes(cx, actors, need) > 0 && !(need.is_background() && is_store_behind())
@@ -133,7 +130,8 @@ impl Storage {
         need: Need,
     ) -> bool {
         let waiting = (self.admission.lines[need as usize].len() + actors.memory.unborn) as u64;
-        !need.is_background() || waiting * SLOT_BYTES <= cx.config.budget_part() / 2
+        let places = cx.config.budget_part() / 2 / SLOT_BYTES;
+        !need.is_background() || waiting <= actors.shares.waiting.of(places)
     }
 
     /// Whether another sleeper's timer may ring.
@@ -186,6 +184,7 @@ impl Storage {
         }
         let (ahead, since) = self.admission.ahead_of_pace;
         let rate = cx.config.bulk_bytes_per_second >> self.admission.halvings;
+        let rate = actors.shares.waiting.equal_part(rate);
         let earned = (cx.now.instant.since(since).as_secs_f64() * rate as f64) as u64;
         if earned > 0 {
             self.admission.ahead_of_pace = (ahead.saturating_sub(earned), cx.now.instant);
@@ -216,12 +215,13 @@ impl Storage {
     fn admit_next(&mut self, cx: &mut Context, actors: &mut Actors, need: Need) -> bool {
         let Some(&id) = self.admission.lines[need as usize].front() else { return false };
         if actors.get(id).is_some_and(|it| it.state() == State::Blocked(Obstacle::Memory(need))) {
-            let is_crowded = actors.memory.incoming_bytes > cx.config.budget_part();
+            let part = cx.config.budget_part();
+            let is_crowded = actors.memory.incoming_bytes > actors.shares.incoming.of(part);
             if !self.has_room(cx, actors, need) || (need.is_background() && is_crowded) {
                 return false;
             }
             let is_paced = !need.is_awaited();
-            if is_paced && self.admission.ahead_of_pace.0 > cx.config.budget_part() {
+            if is_paced && self.admission.ahead_of_pace.0 > actors.shares.waiting.equal_part(part) {
                 let next = cx.after(PACE_STEP);
                 cx.wake_at(next);
                 return false;

@@ -21,7 +21,7 @@ pub(super) struct Crowding {
     /// The last actors that became idle, with their sizes, the oldest first. Some may have been
     /// used again since, or have left.
     idle: VecDeque<(ActorId, u64)>,
-    bytes: u64,
+    pub(super) bytes: u64,
 }
 
 impl Crowding {
@@ -62,7 +62,8 @@ impl Storage {
 
     /// Sends the oldest idle actors to sleep, until the rest fit into their room.
     pub(super) fn advance_crowding(&mut self, parts: &mut Parts, budget: Budget) {
-        let room = (!self.is_short(parts.cx, parts.actors)).then(|| parts.cx.config.idle_bytes());
+        let room = parts.actors.shares.idle.of(parts.cx.config.idle_bytes());
+        let room = (!self.is_short(parts.cx, parts.actors)).then_some(room);
         while let Some(id) = self.crowding.pop_beyond(room) {
             let listed = parts.actors.get_mut(id).filter(|it| it.stay == Stay::Listed);
             let Some(slot) = listed else { continue };

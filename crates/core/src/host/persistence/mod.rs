@@ -26,7 +26,6 @@ use crate::ids::{ActorId, Range};
 use crate::jobs::Errand;
 use crate::log::Record;
 use crate::object_layout::Place;
-use crate::pool::Pool;
 
 pub(crate) struct Storage {
     catalog: Catalog,
@@ -40,7 +39,7 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub(super) fn new(memory: Pool) -> Self {
+    pub(super) fn new() -> Self {
         Self {
             catalog: Catalog::default(),
             awake_in_catalog: 0,
@@ -48,7 +47,7 @@ impl Storage {
             fetcher: Fetcher::new(Errand::Waking),
             compaction: Compaction::default(),
             crowding: Crowding::default(),
-            admission: Admission::new(memory),
+            admission: Admission::default(),
         }
     }
 

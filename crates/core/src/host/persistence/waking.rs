@@ -2,6 +2,7 @@
 
 use super::Storage;
 use crate::api::errors::DataError;
+use crate::api::tuning::objects::GETS_AT_ONCE;
 use crate::context::Context;
 use crate::host::actors::{Actors, Need, Obstacle, Slot};
 use crate::host::parts::Parts;
@@ -38,7 +39,8 @@ impl Storage {
             self.line_up(actors, id, need);
         }
         self.admit(cx, actors);
-        self.fetcher.advance(cx);
+        let gets = &mut actors.shares.gets;
+        gets.tell(self.fetcher.advance_upto(cx, gets.of(GETS_AT_ONCE as u64) as usize) as u64);
     }
 
     /// Asks for what the actor's image lacks, unless that has been done.

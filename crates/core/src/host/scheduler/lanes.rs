@@ -17,6 +17,7 @@ use std::time::Duration;
 use crate::api::tuning::turns::{
     BACKGROUND_STRIDE, BACKGROUND_VISITS, COST_OF_A_TURN, SAVINGS, SLICE, SLICES_AHEAD,
 };
+use crate::host::commons::Share;
 use crate::ids::ActorId;
 use crate::time::Instant;
 
@@ -49,6 +50,9 @@ pub(super) struct LaneQueue {
     /// What the visits under way are expected to cost, and how many are background work.
     pub(super) handed_out: Duration,
     background_visits: usize,
+    /// What the node's other hosts have handed out, and how much of the lane's room this one leaves to them.
+    pub(super) elsewhere: Duration,
+    ceded: Duration,
 }
 
 #[derive(Default)]
@@ -92,7 +96,17 @@ pub(super) struct Place {
     pub(super) expected: Duration,
 }
 
+fn room_of(workers: usize) -> Duration {
+    SLICE * SLICES_AHEAD * workers as u32
+}
+
 impl LaneQueue {
+    pub(super) fn follow(&mut self, share: &Share, workers: usize) {
+        let room = room_of(workers).as_nanos() as u64;
+        [self.elsewhere, self.ceded] =
+            [share.elsewhere(), room - share.of(room)].map(Duration::from_nanos);
+    }
+
     /// Queues an actor whose last visit in this lane had this `cost` for so many `senders`, and ended at `virtual_end`.
     pub(super) fn push(
         &mut self,
@@ -116,7 +130,7 @@ impl LaneQueue {
 
     /// The next actor, if the lane has room. Workers are given little in advance, so that the order holds.
     pub(super) fn pop(&mut self, workers: usize) -> Option<Next> {
-        if self.handed_out >= SLICE * SLICES_AHEAD * workers as u32 {
+        if self.handed_out + self.ceded >= room_of(workers) {
             return None;
         }
         let takes_background = self.background_visits < BACKGROUND_VISITS.max(workers);

@@ -13,6 +13,7 @@ use self::gathering::{Gathering, only_commits};
 pub(super) use self::lanes::Class;
 use self::lanes::{LaneQueue, Next, Place};
 use super::actors::{Actors, Slot, State, Usage};
+use super::commons::Shares;
 use super::parts::Parts;
 use super::shard::{Shard, Shards};
 use crate::actor::{Actor, Visit};
@@ -27,6 +28,9 @@ use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::jobs::Job;
 use crate::time::Instant;
+
+/// All hosts use the same workers for these. Quick visits are over too soon to be worth a look at the other hosts.
+const SHARED_LANES: [usize; 2] = [Lane::Slow as usize, Lane::Bulk as usize];
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -59,6 +63,9 @@ impl Scheduler {
         is_arriving: impl Fn(ActorId) -> bool,
     ) {
         let (Self { lanes, gathering, .. }, now) = (self, cx.now.instant);
+        for lane in SHARED_LANES {
+            lanes[lane].follow(&actors.shares.lanes[lane], cx.config.workers);
+        }
         let mut queue = |id, slot: &mut Slot| {
             slot.is_gathered = false;
             slot.actor.as_deref().into_iter().for_each(prefetch);
@@ -91,6 +98,12 @@ impl Scheduler {
         due.iter().filter_map(|id| actors.get(*id)).for_each(prefetch);
         for id in due {
             actors.get_mut(id).into_iter().filter(|it| it.is_gathered).for_each(|it| queue(id, it));
+        }
+    }
+
+    pub(super) fn tell_of_shares(&self, shares: &mut Shares) {
+        for lane in SHARED_LANES {
+            shares.lanes[lane].tell(self.lanes[lane].handed_out.as_nanos() as u64);
         }
     }
 
@@ -218,15 +231,20 @@ impl Scheduler {
         inside.map(|(job, running)| (*job, *running))
     }
 
+    /// The work that the lane's workers have from all hosts.
+    fn handed_out(&self, lane: Lane) -> Duration {
+        self.lanes[lane as usize].handed_out + self.lanes[lane as usize].elsewhere
+    }
+
     /// Whether the lane would still have a free worker with one more visit.
     fn leaves_a_worker(&self, cx: &Context, lane: Lane) -> bool {
-        self.lanes[lane as usize].handed_out + SLICE < SLICE * cx.config.workers as u32
+        self.handed_out(lane) + SLICE < SLICE * cx.config.workers as u32
     }
 
     /// How much one more visit in this lane may log before its end. The log takes that even if it is full,
     /// so each further visit gets less. A quick visit is over before it needs any.
     pub(super) fn interim_bytes(&self, lane: Lane) -> usize {
-        let others = self.lanes[lane as usize].handed_out.div_duration_f32(SLICE) as usize;
+        let others = self.handed_out(lane).div_duration_f32(SLICE) as usize;
         if lane == Lane::Quick { 0 } else { UNCOMMITTED_BYTES / (others + 1) }
     }
 

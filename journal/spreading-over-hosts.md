@@ -1,0 +1,44 @@
+# Spreading shards and limits over a node's hosts
+
+A node has [several hosts](partitioned-hosts.md), and each has whole shards. That left two problems. A founder, or a lone node, had one shard and so used one host.
+And each host had the whole of many limits that are promised for the node.
+
+## Shards
+
+**A shard never changes its host. Instead, shards are cut before they move.** Three rules do that:
+
+- A founder begins with one shard for each host.
+- A piece that moves is a *grain*, a quarter of a host's fair share (`cluster/shares.rs`). It is a host's whole share only where it will fill an empty host: from a founder, and after a restart. There is no grain while every node has one host.
+- A node gives from its fullest host, and puts an arrival on its emptiest. For a busy shard, that is the host with the least CPU time.
+
+| option | |
+| --- | --- |
+| A move between hosts | **Not built.** It would also even out hot actors later, and need nothing of the sender. But it is a second protocol that can lose an actor. It must pass slots, rows, alarms and held outputs between two checkpoints, and hold the mail meanwhile. |
+| The ordinary handoff, with the node as its own target | Not built. Both ends share one log, so the source's `Clear` would erase what the target has logged. |
+| Always a host's whole share | Not built. Five givers make five pieces for four hosts, and one host then has 60% more than the mean. |
+| Always grains | Built first. Sixteen nodes with four hosts, which started one by one beside a slow directory, made 19,464 offers. With one host the story allows 800. |
+| Whole shares where they fit, and otherwise grains | Kept. That story has 5,050 offers. In `scenes/hosts.rs`, no host has over a third more than its node's mean after a founding, a join, a drain, a death or a restart. |
+
+A shard used to follow its neighbour, to be merged with it, unless that host had two move units more than another. With eight hosts, two units are a host's whole share. Now only a shard that is smaller than a grain does so.
+
+**What it costs.** A drain of a node with few actors now has as many moves as that of a loaded one: sixteen, or 32 if the targets have eight hosts. A starved founder with four hosts and all ids emptied itself in 15 s, where the story allows 8.
+
+**What it doesn't do.** Actors that turn hot on one host stay together. A node of version 19 knows no grain, so what it gives during an upgrade can fill one host, and a group that it has cut can lie on two.
+`host_shares` in a node's status shows uneven hosts, and a drain of the node mends both.
+
+## Limits
+
+`host/commons.rs` lists them. Hosts will have threads, so no lock may be common to all messages.
+
+| limit | how it is shared |
+| --- | --- |
+| Idle actors, tombstones, the lines for memory, reads of the store, held deliveries, the slow and bulk workers | A host may use what the others leave, and always an equal part. So it never waits for another host, and needs no wake-up. A fixed part would have left a lone hot room an eighth. |
+| The budget of memory, `max_actors`, `max_state_bytes`, waiting mail | Each host adds the others' sums to its own. Those are a pass old. |
+| What is retained for clients, and the laggards | One ledger behind a lock, which only an actor beyond its allowance takes. The largest actor of the node sheds, whichever host it is on. |
+| A player's sessions and quotas | Each host adds up the last sweeps of all. That is exact, and costs each host what it cost the one. |
+| A player's rates | Up to 32 locks, by the subject. A player's four buckets are now one entry, so a message takes one look-up and not three. |
+
+## The stories with four hosts
+
+`STORY_HOSTS=4` failed 23 of the simulator's 814 tests at first, with three seeds each. Six failed for limits that each host had whole.
+Two found a bug of the first rule above: a proxy ran a founder's write only if that had one shard, so a founder without the directory never learnt that it had won.
