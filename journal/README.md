@@ -48,6 +48,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Segments](segments.md): a log whose replicas are listed in the directory. *Partly superseded.*
 - [Replication](replication.md): why plain quorum appends replaced raft-rs. *Partly superseded.*
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
+- [Seats](seats.md): clients on their actors' own nodes, and shards that follow doors.
 - [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce. *Partly superseded.*
 - [Planning](planning.md): foundings and large drains without a leader, and the elected planner that gained nothing.
 - [Sick nodes](sick-nodes.md): naming, sparing and emptying a slow node, and the one placer that it took.

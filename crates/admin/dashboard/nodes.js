@@ -75,6 +75,7 @@ function drawDetails() {
     ["Actors", status && `${count(status.actors)}, with ${size(status.state_bytes)} of state`],
     ["Shards", node.shards > 0 && `${count(node.shards)}, or ${(100 * node.share).toFixed(1)}% of all actor ids`],
     ["Connections", status && count(status.connections)],
+    ["At their seats", status?.seated + status?.unseated > 0 && `${count(status.seated)} of ${count(status.seated + status.unseated)}`],
     ["Doors", node.doors?.join(" ")],
     ["Turns a second", status && count(node.turnRate)],
     ["Backlog", status && count(status.backlog)],

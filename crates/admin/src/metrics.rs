@@ -214,6 +214,8 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
             node.memory.waiting as f64,
         ),
         ("connections", "Client connections on this node", node.connections as f64),
+        ("seated_connections", "Those that are at their seats", node.seated as f64),
+        ("unseated_connections", "Those that have a seat on another node", node.unseated as f64),
         ("backlog", "Messages that wait for a turn", node.backlog as f64),
         ("parked_inputs", "Inputs whose turns couldn't run", node.parked_inputs as f64),
         ("moves", "Moves under way, in or out", node.moves.len() as f64),

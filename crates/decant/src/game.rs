@@ -3,6 +3,7 @@
 use std::{any::TypeId, collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
 use decant_core::api::game::{self as protocol, Instance, LoadError, catching};
+use decant_core::api::tuning::gateway::MOST_SEATS;
 use decant_core::api::views::ViewKind;
 use decant_node::{App, Config};
 use decant_schema::{Schema, clients::Interface};
@@ -22,6 +23,7 @@ pub struct Game {
     kinds: Kinds,
     effects: Effects,
     listed: Listed,
+    allows_seats: bool,
 }
 
 impl Game {
@@ -36,7 +38,13 @@ impl Game {
             kinds: Kinds::default(),
             effects: Effects::default(),
             listed: Listed::default(),
+            allows_seats: true,
         }
+    }
+
+    /// Turns off every kind's [`SEATS`](Actor::SEATS), for a cluster whose clients can't reach all of its doors.
+    pub fn without_seats(self) -> Self {
+        Self { allows_seats: false, ..self }
     }
 
     /// Adds a kind of actor.
@@ -144,16 +152,18 @@ impl Game {
 #[doc(hidden)]
 impl From<Game> for App {
     fn from(game: Game) -> Self {
-        let (schema, Game { version, mut kinds, effects, listed }) = (game.schema(), game);
+        let (schema, Game { version, mut kinds, effects, listed, allows_seats }) =
+            (game.schema(), game);
         let listed = Arc::new(listed);
         kinds
             .0
             .values_mut()
             .for_each(|kind| *kind = kind.among(listed.clone(), schema.risky_states.clone()));
         let types = kinds.0.values().map(|kind| kind.type_name()).collect();
+        let has_seats = allows_seats && kinds.0.values().any(|kind| kind.has_seats());
         let kinds = Arc::new(kinds.with::<Jobs>().with::<Part>().with::<Deduplicator>());
         let effects = Arc::new(Runner(effects, kinds.clone()));
-        Self { game: kinds, version, types, schema, effects }
+        Self { game: kinds, version, types, schema, has_seats, effects }
     }
 }
 
@@ -258,6 +268,10 @@ impl protocol::Game for Kinds {
 
     fn view_kind(&self, address: &Address) -> Option<ViewKind> {
         self.0.get(address.kind())?.view_kind()
+    }
+
+    fn seats(&self, address: &Address) -> u8 {
+        if self.0.get(address.kind()).is_some_and(|kind| kind.has_seats()) { MOST_SEATS } else { 0 }
     }
 
     fn watches_presence(&self, address: &Address) -> bool {

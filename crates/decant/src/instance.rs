@@ -29,6 +29,7 @@ pub(crate) trait Kind: Send + Sync {
 
     fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
+    fn has_seats(&self) -> bool;
     fn view_kind(&self) -> Option<ViewKind>;
     fn creation(&self) -> Create;
     fn is_created_by(&self, call: Call<'_>) -> bool;
@@ -56,6 +57,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn watches_presence(&self) -> bool {
         A::PRESENCE
+    }
+
+    fn has_seats(&self) -> bool {
+        A::SEATS
     }
 
     fn view_kind(&self) -> Option<ViewKind> {

@@ -104,6 +104,10 @@ impl Game for CheckedGame {
         self.game.view_kind(address)
     }
 
+    fn seats(&self, address: &Address) -> u8 {
+        self.game.seats(address)
+    }
+
     fn watches_presence(&self, address: &Address) -> bool {
         self.game.watches_presence(address)
     }

@@ -271,6 +271,13 @@ impl Driver {
         Ok(())
     }
 
+    /// What `decant where` would name.
+    pub(crate) fn url_of(&mut self, actor: &Address) -> Option<String> {
+        let reply = self.command(self.node.id, Command::Where(vec![actor.clone()]));
+        let Ok(Reply::Locations(mut all)) = reply else { panic!("{actor} is nowhere: {reply:?}") };
+        all.pop()?.url
+    }
+
     /// What `decant actor show` would find.
     #[track_caller]
     pub(crate) fn show(&mut self, actor: &Address) -> ActorContents {
@@ -383,7 +390,7 @@ fn identity(id: NodeId, app: &App) -> Identity {
         zone: None,
         peer_address: String::new(),
         admin_address: String::new(),
-        client_url: String::new(),
+        client_url: format!("ws://node-{}/", id.0),
         max_actors: u32::MAX.into(),
         game_version: app.version,
         build: app.build(0),
@@ -394,6 +401,7 @@ fn identity(id: NodeId, app: &App) -> Identity {
         hosts: config().tuning.hosts.count,
         canary_millionths: None,
         takes_doors: false,
+        has_seats: app.has_seats,
         terms: (&config()).into(),
     }
 }

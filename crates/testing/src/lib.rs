@@ -293,6 +293,11 @@ impl World {
         decant::internals::load(&saved).unwrap_or_else(|why| panic!("{why}"))
     }
 
+    /// What [`Context::url_of`](decant::Context::url_of) says of an actor. It is another after [`move_to`](Self::move_to).
+    pub fn url_of<A>(&self, actor: &Ref<A>) -> Option<String> {
+        self.driver.borrow_mut().url_of(actor.address())
+    }
+
     /// Lets the test go on when the node warns of something, so that it can see what becomes of
     /// [parked](Self::parked) inputs.
     ///

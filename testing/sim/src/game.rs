@@ -196,6 +196,7 @@ pub(crate) struct Witness {
     /// The version of the [`CHANGED_KIND`].
     pub(crate) rooms: u32,
     pub(crate) real_time: RealTime,
+    pub(crate) seats: u8,
     pub(crate) history: Arc<Mutex<History>>,
 }
 
@@ -212,6 +213,10 @@ impl Witness {
 impl Game for Witness {
     fn is_real_time(&self, address: &Address) -> bool {
         self.real_time.has(address)
+    }
+
+    fn seats(&self, address: &Address) -> u8 {
+        if address.key().ends_with(['3', '7']) { 0 } else { self.seats }
     }
 
     fn view_kind(&self, address: &Address) -> Option<ViewKind> {

@@ -33,6 +33,8 @@ pub struct Plan {
     pub actors: u32,
     /// Which of those are real-time.
     pub real_time: RealTime,
+    /// How many seats most actors have, in the older game and in the newer.
+    pub seats: [u8; 2],
     /// Whether players watch the views of most actors that they join.
     pub watches: bool,
     /// Each process draws how many partitions it has, up to this.
@@ -142,6 +144,7 @@ impl Plan {
             plan.config.tuning.fleet = Fleet { all_link_up_to: 0, delegates: pick(rng, &[1, 2]) };
         }
         plan.add_front(&mut Rng::with_seed(seed ^ 0x6672_6f6e));
+        plan.add_seats(&mut Rng::with_seed(seed ^ 0x7365_6174));
         plan.changes_doors = Rng::with_seed(seed ^ 0x646f_6f72).u8(..3) == 0
             && !(plan.config.doors.doors.is_empty()
                 || plan.config.front.is_some()
@@ -201,6 +204,7 @@ impl Plan {
             players: rng.usize(2..=6),
             actors: rng.u32(2..=12),
             real_time: RealTime::default(),
+            seats: [0; 2],
             watches: false,
             partitions: 4,
             thread_lag: 0,
@@ -305,6 +309,20 @@ impl Plan {
         self.faults.push(Fault::ReplaceForwarder);
         if !self.is_gentle() && rng.bool() {
             self.faults.push(Fault::HarmForwarder);
+        }
+    }
+
+    /// Most of the plans with seats and doors have enough doors for cells, until a few nodes are added.
+    fn add_seats(&mut self, rng: &mut Rng) {
+        if rng.u8(..4) > 0 {
+            return;
+        }
+        self.seats = pick(rng, &[[200, 200], [200, 200], [2, 2], [0, 200], [1, 0]]);
+        self.config.tuning.gateway.seat_rest =
+            Duration::from_millis(pick(rng, &[200, 1_000, 10_000]));
+        let doors = &mut self.config.doors.doors;
+        if !doors.is_empty() && self.config.front.is_none() && rng.u8(..4) > 0 {
+            *doors = (0..3 * self.nodes as u8 + rng.u8(..8)).map(door).collect();
         }
     }
 
@@ -421,8 +439,11 @@ pub(crate) enum Bottleneck {
     Channel,
 }
 
+pub(crate) fn door(number: u8) -> DoorId {
+    DoorId(SocketAddrV4::new([10, 0, 0, number].into(), 443))
+}
+
 fn config(rng: &mut Rng) -> Config {
-    let door = |number| DoorId(SocketAddrV4::new([10, 0, 0, number].into(), 443));
     Config {
         commit_interval: Duration::from_micros(pick(rng, &[0, 1_000, 1_000, 5_000])),
         session_timeout: Duration::from_secs(pick(rng, &[4, 15, 120, 120])),

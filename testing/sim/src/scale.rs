@@ -57,6 +57,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         flawed: false,
         long_timers: false,
         real_time: Default::default(),
+        seats: [0; 2],
         watches: false,
         partitions: 1,
         thread_lag: 0,

@@ -61,8 +61,12 @@ fn halted(actor: Address, node: &str) -> ActorDetails {
 
 impl World {
     fn obey(&mut self, me: usize, command: Command) -> Result<Reply, Refusal> {
-        let locate =
-            |actor, node: &str| Location { actor, node: node.into(), generation: Generation(1) };
+        let locate = |actor, node: &str| Location {
+            actor,
+            node: node.into(),
+            generation: Generation(1),
+            url: None,
+        };
         match command {
             Command::Ordered(_, command) => self.obey(me, *command),
             Command::Status => Ok(Reply::Status(Box::new(self.nodes[me].clone()))),

@@ -26,9 +26,10 @@ impl Where {
     }
 }
 
-fn line(Location { actor, node, generation }: &Location) -> String {
+fn line(Location { actor, node, generation, url }: &Location) -> String {
     let beside = if actor.is_member() { format!("\tbeside {}", actor.group()) } else { "".into() };
-    format!("{actor}\ton {node}\tat generation {generation}{beside}")
+    let url = url.as_ref().map(|url| format!("\tthrough {url}")).unwrap_or_default();
+    format!("{actor}\ton {node}\tat generation {generation}{beside}{url}")
 }
 
 #[derive(Args)]

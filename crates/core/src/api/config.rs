@@ -60,6 +60,9 @@ pub struct Identity {
     pub canary_millionths: Option<u32>,
     /// Whether it can hold doors, and move their sockets.
     pub takes_doors: bool,
+    /// Whether its game has a kind with [seats](super::game::Game::seats).
+    #[serde(default)]
+    pub has_seats: bool,
     /// Those of its settings that concern the others.
     #[serde(default)]
     pub terms: Terms,
@@ -172,6 +175,7 @@ impl Identity {
             hosts: 1,
             canary_millionths: None,
             takes_doors: false,
+            has_seats: false,
             terms: Terms::default(),
         }
     }

@@ -70,6 +70,11 @@ pub trait Game {
         false
     }
 
+    /// How many of the actor's clients should connect to its own node.
+    fn seats(&self, _address: &Address) -> u8 {
+        0
+    }
+
     /// The MessagePack within a whole state, to show to an operator. It must also work on a state
     /// that can't be loaded.
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
@@ -301,6 +306,12 @@ impl<'a> Call<'a> {
     }
 }
 
+/// Knows where clients should connect.
+pub trait Seats: std::fmt::Debug {
+    /// The URL that leads to the actor's node, if one does.
+    fn url_of(&self, actor: &Address) -> Option<String>;
+}
+
 /// All that a handler may know of the world, and all that it may do to it.
 pub struct Turn<'a> {
     /// The actor's own address.
@@ -313,6 +324,8 @@ pub struct Turn<'a> {
     pub version: Version,
     /// The name of the node that runs the turn.
     pub node: &'a str,
+    /// Where actors' clients should connect.
+    pub seats: &'a dyn Seats,
     /// The generation at which it runs.
     pub generation: Generation,
     /// The actor's sessions.

@@ -234,6 +234,9 @@ pub struct Location {
     pub node: String,
     /// The owner's generation.
     pub generation: Generation,
+    /// Where its clients should connect, if the game has seats.
+    #[serde(default)]
+    pub url: Option<String>,
 }
 
 /// What a dead node's actors may have lost by [`Command::Salvage`].
@@ -417,7 +420,13 @@ pub struct NodeStatus {
     pub cpu: f64,
     /// How many client connections it holds.
     pub connections: u64,
-    /// Whether it has room for no more of them.
+    /// How many of those are on the node of an actor that has a seat for them.
+    #[serde(default)]
+    pub seated: u64,
+    /// How many have a seat on another node.
+    #[serde(default)]
+    pub unseated: u64,
+    /// Whether it has room for no more connections.
     #[serde(default)]
     pub is_full: bool,
     /// Messages that wait for a turn.

@@ -11,6 +11,7 @@ mod members;
 pub(crate) mod paths;
 pub(crate) mod records;
 pub(crate) mod routes;
+pub(crate) mod seating;
 pub(crate) mod shares;
 pub(crate) mod upgrade;
 pub(crate) mod view;

@@ -28,12 +28,12 @@ pub(super) struct Assignment {
 
 /// Gives the doors that no eligible node has to those that have fewest. With `even_out`, also moves
 /// doors until no node has two more than another; so no door ever moves back and forth. Among nodes
-/// with equally few, the one of lowest `rank` gets the door.
+/// with equally few, the one of lowest `rank` gets the door. If their `weight` differs, doors count in proportion to that.
 pub(super) fn plan(
     doors: &[(DoorId, Place)],
     eligible: &[NodeId],
     even_out: bool,
-    rank: impl Fn(NodeId) -> u64,
+    (rank, weight): (impl Fn(NodeId) -> u64, impl Fn(NodeId) -> usize),
 ) -> Vec<Assignment> {
     let mut holdings: BTreeMap<NodeId, (usize, Vec<DoorId>)> =
         eligible.iter().map(|&node| (node, (0, Vec::new()))).collect();
@@ -54,18 +54,20 @@ pub(super) fn plan(
     // One node's doors are placed together, so that they go to different nodes.
     unplaced.sort_unstable();
 
-    let entry = |count: usize, node| (count, rank(node), node);
+    // How full a node is halfway to its next door.
+    let level = |count: usize, node| ((2 * count as u64 + 1) << 32) / weight(node) as u64;
+    let entry = |count: usize, node| (level(count, node), rank(node), node, count);
     let mut by_count: BTreeSet<_> = holdings.iter().map(|(&node, it)| entry(it.0, node)).collect();
     let mut assignments = Vec::new();
     for (from, door) in unplaced {
-        let Some((count, _, to)) = by_count.pop_first() else { break };
+        let Some((_, _, to, count)) = by_count.pop_first() else { break };
         by_count.insert(entry(count + 1, to));
         assignments.push(Assignment { door, from, to });
     }
     while even_out
-        && let (Some((most, _, from)), Some(&(fewest, _, to))) =
+        && let (Some((_, _, from, most)), Some(&(least, _, to, fewest))) =
             (by_count.pop_last(), by_count.first())
-        && most >= fewest + 2
+        && most.checked_sub(1).is_some_and(|left| level(left, from) > least)
     {
         if let Some(door) = holdings.get_mut(&from).and_then(|(_, movable)| movable.pop()) {
             by_count.pop_first();
@@ -87,7 +89,7 @@ mod tests {
     }
 
     fn plan(doors: &[(DoorId, Place)], eligible: &[NodeId], even_out: bool) -> Vec<Assignment> {
-        super::plan(doors, eligible, even_out, |_| 0)
+        super::plan(doors, eligible, even_out, (|_| 0, |_| 1))
     }
 
     fn four_each(nodes: u64) -> Vec<(DoorId, Place)> {
@@ -110,6 +112,13 @@ mod tests {
         let assignments = plan(&four_each(10), &nodes(0..11), true);
         assert_eq!(assignments.iter().map(|it| it.to).collect::<Vec<_>>(), [NodeId(10); 3]);
         assert_eq!(plan(&four_each(10), &nodes(0..11), false), []);
+    }
+
+    #[test]
+    fn doors_are_evened_out_in_proportion_to_the_weights() {
+        let weight = |node: NodeId| [2, 2, 8][node.0 as usize];
+        let assignments = super::plan(&four_each(3), &nodes(0..3), true, (|_| 0, weight));
+        assert_eq!(assignments.iter().map(|it| it.to).collect::<Vec<_>>(), [NodeId(2); 4]);
     }
 
     #[test]

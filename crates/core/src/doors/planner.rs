@@ -67,6 +67,12 @@ fn connections_of(cx: &Context, node: NodeId) -> u64 {
     cx.peers.report(node).map_or(u64::MAX, |report| report.connections)
 }
 
+/// If actors follow their doors, a node gets doors in proportion to its cores.
+fn weight(cx: &Context) -> impl Fn(NodeId) -> usize {
+    let member = |node| cx.view.member(node).filter(|_| cx.seating.keeps_cells());
+    move |node| member(node).map_or(1, |it| it.identity().cores.max(1))
+}
+
 fn places(cx: &Context) -> Vec<(DoorId, Place)> {
     let place = |door| match cx.view.door(door).filter(|record| !record.has_no_live_node(&cx.view))
     {
@@ -101,7 +107,7 @@ fn circumstances(cx: &Context) -> (usize, Vec<NodeId>, bool) {
 pub(crate) fn are_settled(cx: &Context) -> bool {
     let (places, eligible) = (places(cx), eligible_nodes(cx).collect::<Vec<_>>());
     places.iter().all(|(_, place)| !matches!(place, Place::Heading(_)))
-        && plan::plan(&places, &eligible, cx.config.rebalance, |_| 0).is_empty()
+        && plan::plan(&places, &eligible, cx.config.rebalance, (|_| 0, weight(cx))).is_empty()
 }
 
 pub(crate) fn status(cx: &Context) -> Vec<DoorStatus> {
@@ -219,7 +225,12 @@ impl Planner {
         // Nodes that drain together must make the same plan, and their reports differ.
         let drains_alone = cx.is_cordoned() && drains.count <= 1;
         let rank = |node| if drains_alone { connections_of(cx, node) } else { 0 };
-        let mut plan = plan::plan(&places, &self.eligible, is_final && cx.config.rebalance, rank);
+        let mut plan = plan::plan(
+            &places,
+            &self.eligible,
+            is_final && cx.config.rebalance,
+            (rank, weight(cx)),
+        );
         self.is_done = is_final && plan.is_empty();
         // Each source paces only its own sockets, so a new node is given one door at a time.
         let heading =

@@ -271,7 +271,7 @@ impl Hosts {
         &self.setup
     }
 
-    /// Changes the key, the trust or the bars that later visits run under.
+    /// Changes the key, the trust, the bars or the seats that later visits run under.
     pub(crate) fn change_setup(&mut self, cx: &mut Context, change: impl FnOnce(&mut Setup)) {
         change(Arc::make_mut(&mut self.setup));
         self.order(cx, HostOrder::Setup(self.setup.clone()));

@@ -192,7 +192,8 @@ impl Partition {
             HostOrder::Members(died) => host.follow_members(cx, &died),
             HostOrder::Releases => host.follow_releases(cx),
             HostOrder::Setup(new) => host.change_setup(|it| {
-                (it.key, it.trust, it.barred) = (new.key, new.trust.clone(), new.barred.clone())
+                (it.key, it.trust, it.barred) = (new.key, new.trust.clone(), new.barred.clone());
+                it.seating = new.seating.clone();
             }),
             HostOrder::Quarantine(actor, quarantine) => host.set_quarantine(&actor, quarantine),
             HostOrder::Closures(all) => host.set_closures(all),

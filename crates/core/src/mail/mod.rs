@@ -24,6 +24,7 @@ use crate::api::tuning::actors::REWIND_NUMBERS;
 use crate::api::tuning::mail::OVERHEAD_BYTES;
 use crate::ids::{ActorId, ClaimsMark, EffectId, Generation, Life, NodeId, SessionId, StreamId};
 use crate::time::WallTime;
+use crate::version::Since;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -362,6 +363,8 @@ pub(crate) enum News {
         forgotten: u64,
         /// Whether the actor wants to be told when the client falls silent.
         watches_presence: bool,
+        /// Present if it wants the client on its own node.
+        seat: Since<20, ()>,
     },
     Ack,
     /// The actor has the session, but may lack mail that it has not run yet.

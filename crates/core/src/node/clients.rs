@@ -4,10 +4,12 @@
 //! deadline allows, the node waits for that and serves them. From then on it refuses connections,
 //! so that the balancer or the client's library tries another node, and asks its clients to hand over.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Node;
 use crate::api::warning::Warning;
+use crate::cluster::seating::Seating;
 use crate::driver::Reports;
 use crate::partition::Partition;
 use crate::placer;
@@ -29,6 +31,15 @@ impl Node {
         }
         // The end of a drain waits for that.
         self.replan |= takes_clients && !self.partitions.may_take_clients();
+    }
+
+    pub(super) fn follow_seats(&mut self) {
+        let cx = &mut self.cx;
+        if Seating::is_wanted(&cx.me, &cx.config) && cx.seating.updates != cx.view.updates {
+            let seating = Arc::new(Seating::of(&cx.view, &cx.me, &cx.config));
+            cx.facts_mut().seating = seating.clone();
+            self.hosts.change_setup(cx, |setup| setup.seating = seating);
+        }
     }
 
     pub(super) fn takes_clients(&self) -> bool {

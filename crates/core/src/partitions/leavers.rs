@@ -6,21 +6,26 @@
 //! drains share. So drains to many nodes go side by side, and those through one balancer take turns.
 
 use std::collections::BTreeMap;
+use std::task::Poll;
 use std::time::Duration;
+
+use rustc_hash::FxHashSet;
 
 use super::Partitions;
 use crate::api::tuning::drains::MOST_VANISHED;
+use crate::api::tuning::placement::CROWDED;
+use crate::cluster::seating::Seat;
 use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId};
 use crate::load::{Cargo, Report, Urgency, Work};
-use crate::peer::partition::{Instruction, Leave, Stragglers};
+use crate::peer::partition::{Goal, Instruction, Leave, Stragglers};
 use crate::placer::{self, clients_dial_nodes};
 
 #[derive(Default)]
 pub(super) struct Leavers {
     wish: Wish,
-    /// The clients that have yet to be asked, each with the node that has invited it, if one has.
-    unasked: Vec<(ConnectionId, Option<NodeId>)>,
+    /// The clients that have yet to be asked.
+    unasked: Vec<(ConnectionId, Goal)>,
     /// Those that were asked once, and have neither left nor taken so long that they are asked again.
     /// Each has its destination: a node, or `None` if a balancer or the client chooses.
     open: BTreeMap<ConnectionId, Option<NodeId>>,
@@ -29,6 +34,7 @@ pub(super) struct Leavers {
 /// Which clients are to leave.
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
 enum Wish {
+    /// By a node that has too few, or by an actor that has a seat for them.
     #[default]
     TheInvited,
     All,
@@ -68,7 +74,7 @@ impl Partitions {
             self.leavers = Leavers::default();
         } else if cx.drains.size() > 0 {
             // Drains fill the emptiest nodes anyway, and the one that invited may be next.
-            self.leavers.unasked.clear();
+            self.leavers.unasked.retain(|(_, goal)| matches!(goal, Goal::Seat(_)));
         }
         self.tell_all(Instruction::Leave(Leave::Stay));
     }
@@ -77,7 +83,7 @@ impl Partitions {
     pub(crate) fn accept_invitation(&mut self, cx: &Context, from: NodeId, count: u64) {
         let is_welcome = !placer::takers(cx, Cargo::Client, |it| it.id == from).is_empty();
         if is_welcome && !cx.is_cordoned() {
-            self.leavers.unasked.retain(|(.., to)| *to != Some(from));
+            self.leavers.unasked.retain(|(.., to)| *to != Goal::Inviter(from));
             self.tell_each_its_part(count, |part| Leave::Some(from, part));
         }
     }
@@ -93,53 +99,83 @@ impl Partitions {
         }
     }
 
+    /// The list is worked off from its end.
     pub(super) fn take_leavers(
         &mut self,
         cx: &mut Context,
         partition: usize,
-        mut ids: Vec<ConnectionId>,
-        inviter: Option<NodeId>,
+        mut listed: Vec<(ConnectionId, Goal)>,
+        are_all: bool,
     ) {
         let Leavers { wish, unasked, open } = &mut self.leavers;
         // The partition may have made its list before it was told to ask these.
-        ids.retain(|id| !open.contains_key(id));
-        let listed = ids.iter().map(|id| (*id, inviter));
-        match (*wish, inviter) {
-            (Wish::AllAtOnce, None) => ids.into_iter().for_each(|id| self.ask_client(cx, id, None)),
-            (Wish::All, None) => {
+        listed.retain(|(id, _)| !open.contains_key(id));
+        match (*wish, are_all) {
+            (Wish::AllAtOnce, true) => {
+                listed.into_iter().for_each(|it| self.ask_client(cx, it.0, None))
+            }
+            (Wish::All, true) => {
                 unasked.retain(|(id, _)| id.partition() != partition);
+                unasked.splice(..0, listed.extract_if(.., |(_, goal)| is_yet_to_move(cx, *goal)));
                 unasked.extend(listed);
             }
-            // The list is worked off from its end.
-            (Wish::TheInvited, Some(_)) => _ = unasked.splice(..0, listed),
+            (Wish::TheInvited, false) => {
+                let ids = FxHashSet::from_iter(listed.iter().map(|(id, _)| *id));
+                unasked.retain(|(id, _)| !ids.contains(id));
+                unasked.splice(..0, listed);
+            }
             _ => {}
         }
     }
 
     /// Asks as many clients as the pace allows.
     pub(crate) fn ask_to_hand_over(&mut self, cx: &mut Context) {
-        while let Some(&(id, inviter)) = self.leavers.unasked.last() {
-            let is_busy = |node| !self.leavers.has_room(cx, Some(node));
-            let to = inviter.or_else(|| emptiest_node(cx, is_busy));
-            let urgency = match (self.leavers.has_room(cx, to), inviter) {
-                (true, None) if awaits_reports(cx) => Urgency::Floor,
-                (true, _) => Urgency::Awaited,
-                (false, _) => Urgency::Floor,
+        let must_leave = self.leavers.wish != Wish::TheInvited;
+        while let Some(&(id, goal)) = self.leavers.unasked.last() {
+            let seat = free_seat(cx, goal, self.connection_count());
+            let is_unsure = matches!(seat, Poll::Pending)
+                || (must_leave && (is_yet_to_move(cx, goal) || awaits_reports(cx)));
+            let (to, url) = match (seat, goal) {
+                (Poll::Ready(Some(seat)), _) => (Some(seat.node), Some(seat.url)),
+                (Poll::Ready(None), Goal::Seat(_)) if !must_leave => {
+                    self.leavers.unasked.pop();
+                    continue;
+                }
+                (_, Goal::Inviter(node)) => (Some(node), None),
+                _ => (emptiest_node(cx, |node| !self.leavers.has_room(cx, Some(node))), None),
             };
-            if !cx.may_do(Work::Clients, urgency)
-                || (urgency == Urgency::Floor && inviter.is_some())
-            {
+            let may_go = self.leavers.has_room(cx, to) && !is_unsure;
+            let urgency = if may_go { Urgency::Awaited } else { Urgency::Floor };
+            if !(may_go || must_leave) || !cx.may_do(Work::Clients, urgency) {
                 return;
             }
             self.leavers.unasked.pop();
             cx.pace.spend(Work::Clients, 1.0);
-            self.ask_client(cx, id, to);
+            self.ask_client(cx, id, to.map(|node| (node, url)));
         }
     }
 
-    fn ask_client(&mut self, cx: &mut Context, id: ConnectionId, to: Option<NodeId>) {
-        self.leavers.open.insert(id, to);
-        let url = url_of_one_node(cx, to);
+    /// Without a URL it names the node's own, if clients dial nodes directly.
+    fn ask_client(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        to: Option<(NodeId, Option<String>)>,
+    ) {
+        self.leavers.open.insert(id, to.as_ref().map(|it| it.0));
+        let url =
+            to.or_else(|| Some((emptiest_node(cx, |_| false)?, None))).and_then(|(node, url)| {
+                // Every node that drains at this time makes the same choice, and any node may be filling the same seats.
+                let count = if url.is_some() && !cx.is_cordoned() {
+                    cx.view.totals.active
+                } else {
+                    cx.drains.size()
+                };
+                let member = cx.view.member(node).filter(|_| clients_dial_nodes(cx));
+                let url = url.or_else(|| Some(member?.identity().client_url.clone()))?;
+                cx.peers.add_clients(node, count.max(1) as u64, cx.now.instant);
+                Some(url)
+            });
         self.tell(id.partition(), Instruction::Leave(Leave::Ask(id, url)));
     }
 
@@ -205,13 +241,30 @@ fn emptiest_node(cx: &Context, is_busy: impl Fn(NodeId) -> bool) -> Option<NodeI
     Some(placer::cheapest(cx, Cargo::Client, |it| it.id != cx.me.id, cost)?.0)
 }
 
-/// If clients dial nodes directly, the URL of this one, or else of the emptiest.
-fn url_of_one_node(cx: &mut Context, node: Option<NodeId>) -> Option<String> {
-    if !clients_dial_nodes(cx) {
-        return None;
+/// Whether the goal is an actor that must itself leave its node. Its client waits for that, unless the deadline presses.
+fn is_yet_to_move(cx: &Context, goal: Goal) -> bool {
+    matches!(goal, Goal::Seat(actor) if !cx.seating.stays(actor))
+}
+
+/// The goal's seat, if the actor and its door are both there, and that node has room. A node that is crowded
+/// takes clients only from one that has more.
+fn free_seat(cx: &mut Context, goal: Goal, own_clients: u64) -> Poll<Option<Seat>> {
+    let Goal::Seat(actor) = goal else { return Poll::Ready(None) };
+    let is_there = |seat: &Seat| {
+        let member = cx.view.member(seat.node).filter(|it| it.takes_actors() && it.is_well());
+        let owns = cx.routes.get(actor).is_some_and(|it| it.owner == seat.node);
+        member.is_some() && owns && seat.node != cx.me.id && !seat.is_moving
+    };
+    let Some(seat) = cx.seating.seat(actor).filter(is_there) else { return Poll::Ready(None) };
+    if cx.peers.report(seat.node).is_none() && !cx.peers.awaits_report(seat.node, cx.now.instant) {
+        placer::ask(cx, seat.node);
     }
-    let node = node.or_else(|| emptiest_node(cx, |_| false))?;
-    // Every node that drains at this time makes the same choice.
-    cx.peers.add_clients(node, cx.drains.size().max(1) as u64, cx.now.instant);
-    Some(cx.view.member(node)?.identity().client_url.clone())
+    let has_room = |it: &Report| {
+        (it.connections as f64) < it.max_connections as f64 * CROWDED
+            || it.connections < own_clients.min(it.max_connections)
+    };
+    match cx.peers.awaits_report(seat.node, cx.now.instant) {
+        true => Poll::Pending,
+        false => Poll::Ready(cx.peers.report(seat.node).is_some_and(has_room).then_some(seat)),
+    }
 }

@@ -181,7 +181,9 @@ impl Partitions {
                 Report::RealTime => cx.note_real_time(),
                 Report::Answer(number, answer) => self.questions.take_answer(cx, number, answer),
                 Report::Probe(session, spare, name) => self.probe(cx, (session, spare), &name),
-                Report::Leavers(ids, inviter) => self.take_leavers(cx, partition, ids, inviter),
+                Report::Leavers { leavers, are_all } => {
+                    self.take_leavers(cx, partition, leavers, are_all)
+                }
                 Report::Settled(id) => self.leavers.settle(id),
                 Report::Cut(subjects, why) => cuts.push((subjects, why)),
             }
@@ -190,7 +192,11 @@ impl Partitions {
     }
 
     pub(crate) fn connection_count(&self) -> u64 {
-        self.all.iter().map(|it| it.tally.connections).sum()
+        self.sum(|it| it.connections)
+    }
+
+    pub(crate) fn sum(&self, figure: fn(&Tally) -> u64) -> u64 {
+        self.all.iter().map(|it| figure(&it.tally)).sum()
     }
 
     /// Whether one of them has yet to say that it refuses clients.
@@ -200,7 +206,7 @@ impl Partitions {
 
     /// What the node's status says of the clients that were [ahead of their actors](crate::gateway::ahead).
     pub(crate) fn warning(&self) -> Option<String> {
-        let count: usize = self.all.iter().map(|it| it.tally.subjects_ahead).sum();
+        let count = self.sum(|it| it.subjects_ahead as u64);
         (count > 0).then(|| {
             format!(
                 "the clients of {count} subject(s) have resumed with turns that their actors lack; \

@@ -152,6 +152,16 @@ pub(crate) enum Leave {
     CutAny(usize),
 }
 
+/// Where a client is to go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Goal {
+    Any,
+    /// To this node, which has too few clients.
+    Inviter(NodeId),
+    /// To the node of this actor.
+    Seat(ActorId),
+}
+
 #[derive(Debug)]
 pub(crate) enum Report {
     /// It differs from the last.
@@ -171,8 +181,11 @@ pub(crate) enum Report {
     Answer(u64, Answer),
     /// This session's spare connection asks about the node with this name.
     Probe(SessionId, ConnectionId, String),
-    /// The clients that can be asked to hand over, and the node that has invited them, if one has.
-    Leavers(Vec<ConnectionId>, Option<NodeId>),
+    /// Clients that can be asked to hand over. They `are_all` in answer to [`Leave::All`].
+    Leavers {
+        leavers: Vec<(ConnectionId, Goal)>,
+        are_all: bool,
+    },
     /// A client that was asked has left, stays, or has taken so long that it was asked again.
     Settled(ConnectionId),
     /// It has closed the connections of these subjects, for this reason.
@@ -182,6 +195,9 @@ pub(crate) enum Report {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Tally {
     pub(crate) connections: u64,
+    /// How many of them are at a seat, and how many have one on another node.
+    pub(crate) seated: u64,
+    pub(crate) unseated: u64,
     /// Whether more may come.
     pub(crate) takes_clients: bool,
     /// How many subjects' clients were [ahead of their actors](crate::gateway::ahead).

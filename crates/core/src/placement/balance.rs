@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use super::heavy::HeavyActors;
-use super::{Choice, canary, cut_groups, relieves};
+use super::{Choice, canary, cells, cut_groups, relieves};
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
 use crate::api::tuning::placement::{LENIENCE, MOST_STRAYS, NOTHING, OVERSIZE, SHARE_TOLERANCE};
@@ -45,9 +45,18 @@ pub(super) struct Balancer {
     heavy: HeavyActors,
 }
 
+/// Whether no shard is due to move.
+pub(crate) fn is_settled(cx: &Context) -> bool {
+    let gives = |node: &Identity| can_give(&cx.view, node);
+    match cx.seating.keeps_cells() {
+        true => cells::are_settled(cx, gives) && canary::are_settled(&cx.view, gives),
+        false => is_balanced(&cx.view),
+    }
+}
+
 /// Whether every active node has about its share, as far as moves can see to that: nothing moves to
 /// a node that couldn't read its state.
-pub(crate) fn is_balanced(view: &View) -> bool {
+fn is_balanced(view: &View) -> bool {
     let gives = |node: &Identity| can_give(view, node);
     is_within(view, SHARE_TOLERANCE * LENIENCE, gives) && canary::are_settled(view, gives)
 }
@@ -115,7 +124,10 @@ impl Balancer {
         if may_offer && let Some(choice) = canary::next(cx, hosts, &mut self.unwanted) {
             return Some(choice);
         }
-        if !is_within(&cx.view, SHARE_TOLERANCE, |_| true) {
+        if cx.seating.keeps_cells() && cells::any_is_astray(cx, hosts) {
+            let sent = may_offer.then(|| cells::send_home(cx, hosts));
+            return sent.flatten().or_else(|| self.heavy.next(cx, hosts));
+        } else if !cx.seating.keeps_cells() && !is_within(&cx.view, SHARE_TOLERANCE, |_| true) {
             let shared = may_offer.then(|| share_out(cx, hosts, &mut self.unwanted));
             // Shares stay uneven for good if a node is at its `max_actors`.
             return shared.flatten().or_else(|| self.heavy.next(cx, hosts));
@@ -149,7 +161,7 @@ impl Balancer {
         let may_take = |(node, surplus): (&Identity, f64)| {
             -surplus > slack && takes(node) && !self.refusers.contains(&node.id)
         };
-        if !Shares::of(&cx.view).surpluses().any(may_take) {
+        if cx.seating.keeps_cells() || !Shares::of(&cx.view).surpluses().any(may_take) {
             self.unwanted_in_a_row = self.unwanted_in_a_row.saturating_add(1);
         }
     }

@@ -1,12 +1,15 @@
 //! Which shard leaves a draining node next, how large it is cut, and where it goes.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
-use super::{Choice, takes_in_a_drain};
+use super::{Choice, cells, takes_in_a_drain};
 use crate::api::config::Identity;
 use crate::api::operator::Health;
 use crate::api::tuning::Tuning;
-use crate::api::tuning::placement::{CROWDED, LONGEST_WAIT, MOST_TIMES_FEW, SHARE_TOLERANCE};
+use crate::api::tuning::placement::{
+    CROWDED, LONGEST_IN_VAIN, LONGEST_WAIT, MOST_TIMES_FEW, SHARE_TOLERANCE,
+};
 use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
@@ -19,14 +22,27 @@ use crate::peer::handoff::Purpose;
 use crate::placer;
 
 /// The most CPU time goes first. That leaves the node time for the work of moving the rest, and the
-/// targets still have room for it.
-pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
+/// targets still have room for it. Early in the drain, a shard waits for its door to leave, and for its new home to be free.
+pub(super) fn next(cx: &mut Context, hosts: &Hosts, age: Duration) -> Option<Choice> {
+    let promised = hosts.promised(cx);
+    let hindrance = |range: Range| {
+        let home = cells::home(cx, range)?;
+        let must_wait = home == cx.me.id || cx.peers.is_busy(home, Cargo::Shard, cx.now.instant);
+        (must_wait || promised.iter().any(|it| it.0 == home)).then_some(must_wait)
+    };
     let idle = hosts.shards().filter(|shard| shard.is_idle() && cx.is_emptying());
-    let measures = idle.map(|it| (it.record(), it.measure));
-    let (shard, Measure { load, actors, .. }) = measures.min_by_key(|it| Reverse(it.1.load.cpu))?;
+    let measures = idle.map(|it| (hindrance(it.record().range), it.record(), it.measure));
+    let (must_wait, shard, Measure { load, actors, .. }) =
+        measures.min_by_key(|it| (it.0, Reverse(it.2.load.cpu)))?;
+    let time_left = cx.drain_deadline.and_then(|it| it.time_left(cx.now.instant));
+    let is_early = age < LONGEST_IN_VAIN && time_left.is_none_or(|left| age * 2 < left);
+    if must_wait == Some(true) && is_early {
+        return None;
+    } else if let Some(cut) = cells::cut(cx, shard) {
+        return Some(cut);
+    }
     let (range, capacity) = (shard.range, Load::capacity(&cx.config));
     let units = shares::cut(&cx.view, range);
-    let promised = hosts.promised(cx);
     if units.len() > 1 {
         let count = match load.is_large(capacity) {
             true => units.len(),
@@ -35,6 +51,7 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
                 .min(units.len()),
         };
         return match count {
+            1 if home(cx, range, load).is_some() => to_any(cx, range, load, &promised),
             1 => fill(cx, shard, load, &promised),
             _ => Some(Choice::split(shard, range.parts(range.share() / count as f64))),
         };
@@ -61,14 +78,27 @@ fn takes(cx: &Context) -> impl Fn(&Identity) -> bool + use<> {
     takes_in_a_drain(&cx.me, is_ordered)
 }
 
+fn has_room(cx: &Context, node: NodeId, load: Load) -> bool {
+    cx.peers.is_worth_a_wait(node, Cargo::Shard, cx.now.instant)
+        && cx.peers.report(node).is_none_or(|it| it.fullness_with(load) <= CROWDED)
+}
+
+/// The node to which the shard's door goes, unless that can't take the shard.
+fn home(cx: &Context, range: Range, load: Load) -> Option<NodeId> {
+    let home = cells::home(cx, range).filter(|home| has_room(cx, *home, load))?;
+    placer::takers(cx, Cargo::Shard, takes(cx)).iter().any(|it| it.id() == home).then_some(home)
+}
+
+/// Sends the shard home, or else wherever there is room.
 fn to_any(
     cx: &mut Context,
     range: Range,
     load: Load,
     promised: &[(NodeId, Range)],
 ) -> Option<Choice> {
-    let takes = takes(cx);
-    let (target, fullest) = placer::pick_for_load(cx, load, promised.iter().copied(), takes)?;
+    let (takes, home) = (takes(cx), home(cx, range, load));
+    let fits = |node: &Identity| takes(node) && home.is_none_or(|home| home == node.id);
+    let (target, fullest) = placer::pick_for_load(cx, load, promised.iter().copied(), fits)?;
     Some(Choice::Move { range, target, purpose: Purpose::Unload(fullest) })
 }
 
@@ -88,12 +118,8 @@ fn fill(
         let count = (range.share() / largest).ceil();
         return Some(Choice::split(shard, range.parts(range.share() / count)));
     }
-    let is_fit = |node: &Identity| {
-        takes(node)
-            && room(node) >= range.share()
-            && cx.peers.is_worth_a_wait(node.id, Cargo::Shard, cx.now.instant)
-            && cx.peers.report(node.id).is_none_or(|it| it.fullness_with(load) <= CROWDED)
-    };
+    let is_fit =
+        |node: &Identity| takes(node) && room(node) >= range.share() && has_room(cx, node.id, load);
     let fit = Vec::from_iter(shares::regular(&cx.view).filter(|it| is_fit(it)).map(|it| it.id));
     if fit.is_empty() || cx.peers.in_vain_for(Cargo::Shard) >= LONGEST_WAIT {
         return to_any(cx, range, load, promised);

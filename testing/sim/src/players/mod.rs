@@ -135,8 +135,13 @@ impl World {
         subject: String,
         host: crate::world::Host,
     ) -> usize {
-        let (number, url) = (self.add_player(true), crate::world::name(host));
-        self.players.all[number].client = Client::Plain(Plain::new(subject, &url));
+        self.add_plain_player_through(subject, &crate::world::name(host))
+    }
+
+    #[cfg(test)]
+    pub(crate) fn add_plain_player_through(&mut self, subject: String, url: &str) -> usize {
+        let number = self.add_player(true);
+        self.players.all[number].client = Client::Plain(Plain::new(subject, url));
         self.drive(number).expect("it has only dialled");
         number
     }
@@ -255,13 +260,17 @@ impl World {
                 self.players.all[number].links.insert(link, connection);
             }
             Event::Hangup { link } => {
+                // A library follows a handover to its seat.
+                let mut flows = self.players.all[number].links.values();
+                let takes_seat =
+                    self.plan.seats != [0; 2] && flows.any(|it| self.was_asked_to_hand_over(*it));
                 if let Some(connection) = self.players.all[number].links.remove(&link) {
                     self.write(connection, None);
                 }
                 // A library dials beside a connection that its door doesn't read, and drops that spare.
                 let mut older = self.players.all[number].links.range(..link);
                 let was_spare = older.any(|(_, flow)| self.is_unread(*flow));
-                let broke = self.storming && self.plan.keeps_sockets() && !was_spare;
+                let broke = self.storming && self.plan.keeps_sockets() && !was_spare && !takes_seat;
                 ensure!(!broke, Undisturbed, "p{number}'s connection through a door ended");
                 if self.players.all[number].session.is_none() {
                     self.forget_plain_client(number);

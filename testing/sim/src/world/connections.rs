@@ -398,6 +398,10 @@ impl World {
         Ok(())
     }
 
+    pub(crate) fn was_asked_to_hand_over(&self, id: FlowId) -> bool {
+        self.flows[id].hands_over
+    }
+
     fn count_against_grants(&mut self, id: FlowId, frame: &DoorFrame) -> Verdict {
         let (flow, later) = self.flows[id..].split_first_mut().expect("it exists");
         flow.hands_over |= matches!(frame, DoorFrame::Handover { .. });

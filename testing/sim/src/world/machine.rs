@@ -160,6 +160,7 @@ impl World {
         if is_spare_due || self.machines[host].lists_spare_door {
             config.doors.doors.push(SPARE_DOOR);
         }
+        let seats = self.plan.seats[usize::from(upgraded)];
         let identity = Identity {
             id,
             name: name(host),
@@ -191,10 +192,11 @@ impl World {
             hosts: config.tuning.hosts.count,
             canary_millionths: self.machines[host].canary_millionths,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
+            has_seats: seats > 0,
             terms: (&config).into(),
         };
         let (real_time, history) = (self.plan.real_time, self.history.clone());
-        let game = Arc::new(Witness { node: id, version, rooms, real_time, history });
+        let game = Arc::new(Witness { node: id, version, rooms, real_time, seats, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND as i64]);
         let now = self.clocks(host, uptime);
         let inventory = disk.inventory();

@@ -183,6 +183,7 @@ pub(in crate::actor) fn admit_before_the_end(
             steady_time: run.terms.steady_time,
             version: run.terms.version,
             node,
+            seats: &*run.runner.setup.seating,
             generation: run.generation,
             sessions: &RosterAt { runtime, group: &[], call },
             backlogged: &[],

@@ -21,6 +21,14 @@ use crate::api::tuning::credit::LEAST_RATE;
 use crate::ids::{NodeId, SessionId};
 use crate::mail::{Epoch, News, Outgoing, Receipt, Wanted, delivery_weight, message_weight};
 use crate::time::WallTime;
+use crate::version::Since;
+
+/// What an actor asks of its sessions' holders.
+#[derive(Clone, Copy, Default)]
+pub(in crate::actor) struct Wishes {
+    pub(in crate::actor) watches_presence: bool,
+    pub(in crate::actor) seat: Since<20, ()>,
+}
 
 /// The node that has the client's connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -345,12 +353,12 @@ impl Session {
         &mut self,
         feed: &Feed,
         Attachment { by, delivered, wanted, window }: Attachment,
-        watches_presence: bool,
+        wishes: Wishes,
         out: &mut Vec<Outgoing>,
     ) -> bool {
         if by.epoch < self.holder.epoch {
             let receipt = self.receipt(feed).as_of(0);
-            out.push(Outgoing::news(by.node, receipt, self.attached(feed, watches_presence)));
+            out.push(Outgoing::news(by.node, receipt, self.attached(feed, wishes)));
             return false;
         }
         // What was the newest before an absence is of no use after it.
@@ -367,7 +375,7 @@ impl Session {
         if has_more && matches!(wanted, Wanted::OneOrUpTo(_)) {
             self.unread.begin_round(feed, delivered);
         }
-        self.tell(feed, self.attached(feed, watches_presence), out);
+        self.tell(feed, self.attached(feed, wishes), out);
         self.tell_if_closed(feed, out);
         true
     }
@@ -399,10 +407,12 @@ impl Session {
         false
     }
 
-    pub(in crate::actor) fn attached(&self, feed: &Feed, watches_presence: bool) -> News {
+    pub(in crate::actor) fn attached(&self, feed: &Feed, wishes: Wishes) -> News {
+        let Wishes { watches_presence, seat } = wishes;
+        let seat = if self.client.backend { Since::default() } else { seat };
         let (taken, forgotten) = (self.taken(), self.unread.forgotten());
         let made = self.is_open().then(|| self.unread.last_seq(feed));
-        News::Attached { epoch: self.holder.epoch, taken, made, forgotten, watches_presence }
+        News::Attached { epoch: self.holder.epoch, taken, made, forgotten, watches_presence, seat }
     }
 
     /// Closes the session behind its deliveries, if it was admitted to those.
@@ -474,7 +484,7 @@ mod tests {
         (session.acquaintance, session.is_deserted) = (Acquaintance::Early, true);
         let by = Holder { node: NodeId(2), epoch: Epoch { connection: 1, hops: 1 } };
         let attachment = Attachment { by, delivered: 0, wanted: Wanted::UpTo(1000), window: 1000 };
-        assert!(session.attach(&Feed::default(), attachment, false, &mut out));
+        assert!(session.attach(&Feed::default(), attachment, Wishes::default(), &mut out));
         assert!(session.holder == by && !session.is_deserted && out.is_empty());
     }
 
@@ -490,7 +500,7 @@ mod tests {
         let outdated =
             Attachment { by: holder(1), delivered: 0, wanted: Wanted::UpTo(0), window: 0 };
         let mut out = Vec::new();
-        session.attach(feed, outdated, false, &mut out);
+        session.attach(feed, outdated, Wishes::default(), &mut out);
         let [Outgoing::ToGateway(_, Dispatch { to, .. })] = &out[..] else { panic!("no reply") };
         assert_eq!(to[0].ack_after(0), 0);
     }

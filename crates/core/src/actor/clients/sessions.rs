@@ -299,7 +299,9 @@ mod tests {
                 let (wanted, mut out) = (Wanted::OneOrUpTo(speed * 42_000), Vec::new());
                 sessions.hear(*id, *delivered);
                 let attachment = Attachment { by, delivered: *delivered, wanted, window: 0 };
-                sessions.with(*id, |it, feed| _ = it.attach(feed, attachment, false, &mut out));
+                sessions.with(*id, |it, feed| {
+                    _ = it.attach(feed, attachment, Default::default(), &mut out)
+                });
                 for news in out {
                     if let Outgoing::ToGateway(_, Dispatch { to, news }) = news
                         && let News::Deliver(Delivery::Push(Message { body, .. })) = news

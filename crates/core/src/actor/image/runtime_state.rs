@@ -15,7 +15,7 @@ use crate::actor::Setup;
 use crate::actor::clients::presence::Attendance;
 use crate::actor::clients::refusals::Refusals;
 use crate::actor::clients::rights::{Rights, withdrawn};
-use crate::actor::clients::session::{Contact, Session};
+use crate::actor::clients::session::{Contact, Session, Wishes};
 use crate::actor::clients::sessions::Sessions;
 use crate::actor::clients::views::Author;
 use crate::actor::inputs::letters::{Letters, Post};
@@ -30,6 +30,7 @@ use crate::encoding::stored;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Letter, News, Originator, Outgoing};
 use crate::time::WallTime;
+use crate::version::Since;
 
 /// MessagePack's nil, the answer of a handler that gave none.
 const NIL: Bytes = Bytes::from_static(&[0xc0]);
@@ -114,6 +115,11 @@ pub(crate) struct RuntimeState {
     pub(in crate::actor) watches_presence: bool,
     #[serde(skip)]
     pub(in crate::actor) is_real_time: bool,
+    #[serde(skip)]
+    pub(in crate::actor) seats: u8,
+    /// Empty while its node has no seats to give.
+    #[serde(skip)]
+    pub(in crate::actor) seat: Since<20, ()>,
     /// Whether it has had a visit that may run turns since it was restored.
     #[serde(skip)]
     pub(in crate::actor) is_taken_over: bool,
@@ -188,6 +194,8 @@ impl RuntimeState {
             parked_letter_timeout: Duration::ZERO,
             watches_presence: false,
             is_real_time: false,
+            seats: 0,
+            seat: Since::default(),
             is_taken_over: false,
             has_unchecked_time: false,
         }
@@ -196,9 +204,11 @@ impl RuntimeState {
     /// Before the first turn after a restore, notes which deliveries and letters came with the image.
     /// The log lacks their confirmations, so they count against nobody.
     pub(in crate::actor) fn take_over(&mut self, setup: &Setup) {
+        self.seat = setup.seating.offer;
         if !std::mem::replace(&mut self.is_taken_over, true) {
             self.watches_presence = setup.game.watches_presence(&self.address);
             self.is_real_time = setup.game.is_real_time(&self.address);
+            self.seats = setup.game.seats(&self.address);
             let Sessions { all, feed, .. } = &mut self.sessions;
             all.current_mut().for_each(|(_, session)| session.await_holder(feed));
             self.sessions.line_up_introductions();
@@ -305,11 +315,21 @@ impl RuntimeState {
         }
     }
 
+    /// For the session with this id, which it may lack so far.
+    pub(in crate::actor) fn wishes(&self, id: SessionId) -> Wishes {
+        let mut others =
+            self.sessions.all.current().iter().filter(|(other, it)| **other != id && it.is_open());
+        let is_free = self.seats > 0 && others.nth(usize::from(self.seats) - 1).is_none();
+        let seat = if is_free { self.seat } else { Since::default() };
+        Wishes { watches_presence: self.watches_presence, seat }
+    }
+
     pub(in crate::actor) fn consume(&mut self, input: &Input, sink: &mut Sink) {
-        let (watches_presence, time) = (self.watches_presence, self.time);
+        let time = self.time;
         let (Self { sessions, .. }, out) = (&mut *self, &mut *sink.out);
         match *input {
             Input::Join { session: id, ref client, ref key, holder, .. } => {
+                let (wishes, sessions) = (self.wishes(id), &mut self.sessions);
                 let binding = Binding(sink.random.u64(1..1 << 53));
                 let rights = Rights::new(sink.key.mark_of(&client.claims), key.clone());
                 let mut session =
@@ -318,11 +338,7 @@ impl RuntimeState {
                 if sink.is_live {
                     session.contact = Contact::Attached;
                 }
-                session.tell(
-                    &sessions.feed,
-                    session.attached(&sessions.feed, watches_presence),
-                    out,
-                );
+                session.tell(&sessions.feed, session.attached(&sessions.feed, wishes), out);
                 sessions.all.insert(id, Box::new(session));
                 // The game must not hear that a session has left while that is open again.
                 self.parking.remove_all(

@@ -500,7 +500,7 @@ impl Actor {
         (mut attachment, bearer, presence): (Attachment, Arc<Bearer>, Presence),
         report: &mut Report,
     ) {
-        let (by, watches_presence) = (attachment.by, self.runtime.watches_presence);
+        let (by, wishes) = (attachment.by, self.runtime.wishes(id));
         self.runtime.sessions.with(id, |session, feed| {
             let (before, claims) = (session.holder, session.rights.mark);
             if by.epoch >= before.epoch && session.is_open() && session.follow_bearer(&bearer) {
@@ -517,7 +517,7 @@ impl Actor {
             if report.outputs.len() >= RESENDS_PER_VISIT {
                 attachment.wanted = attachment.wanted.least();
             }
-            if !session.attach(feed, attachment, watches_presence, &mut report.outputs) {
+            if !session.attach(feed, attachment, wishes, &mut report.outputs) {
                 return;
             }
             if by != before && session.is_open() {

@@ -234,6 +234,7 @@ impl Actor {
             steady_time: run.terms.steady_time,
             version: run.terms.version,
             node: &setup.node,
+            seats: &*setup.seating,
             generation: run.generation,
             sessions: &RosterAt { runtime, group, call },
             backlogged: &backlogged,

@@ -13,7 +13,9 @@ variable! {
     doors_named: usize = 4, drawn from 2 => 6;
     /// A client that was asked to hand over, and is still here, is asked again.
     ask_again_after: Duration = secs(3), drawn from secs(1) => secs(3);
-    /// Tokens that were issued together expire together, and their reminders must not fill a pass.
+    /// A client goes to a seat at most once in this time.
+    seat_rest: Duration = secs(10), drawn from ms(200) => secs(10);
+    /// Tokens that were issued together expire together, and their reminders must not fill a pass. Nor must reviews of seats.
     reminders_per_tick: usize = 500, drawn from 1 => 500;
 }
 
@@ -23,7 +25,9 @@ pub(crate) const STEPS_PER_REFRESH: u32 = 16;
 pub(crate) const CHANNELS_PER_DIGEST: usize = 128;
 /// How many channels a player's connection may have open.
 pub(crate) const PLAYER_CHANNELS: usize = 64;
-/// How many a backend's may.
+/// An actor with more open sessions than this has no seat for another, so a large audience stays spread.
+pub const MOST_SEATS: u8 = 200;
+/// How many channels a backend's may.
 pub(crate) const BACKEND_CHANNELS: usize = 16_384;
 /// An actor remembers a closed session for a while, so a player that joined and left at full speed
 /// would fill it up. This limit comes to 20 joins a second.

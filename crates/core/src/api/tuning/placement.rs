@@ -52,6 +52,8 @@ pub(crate) const OVERSIZE: f64 = 1.25;
 pub(crate) const LENIENCE: f64 = 1.001;
 /// A share of less than this is a rounding error, or the shards of single actors.
 pub(crate) const NOTHING: f64 = 1e-9;
+/// Shards follow doors only if the smallest node is due this many. With fewer, one door would be too much of its share.
+pub(crate) const LEAST_CELLS: usize = 3;
 /// A canary may stay below its share by this fraction.
 pub(crate) const SHORTFALL: f64 = 1.0 / 16.0;
 /// How many move units a target may have beyond the emptiest.

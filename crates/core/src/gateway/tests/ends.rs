@@ -95,6 +95,7 @@ fn attached(it: &Cramped) -> News {
         made: None,
         forgotten: 0,
         watches_presence: true,
+        seat: Default::default(),
     }
 }
 

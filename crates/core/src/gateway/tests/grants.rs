@@ -31,8 +31,14 @@ impl Cramped {
         let (session, epoch) =
             (self.connection().session.with_channel(Channel(1)), self.connection().epoch);
         let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
-        let news =
-            News::Attached { epoch, taken, made: Some(9), forgotten: 0, watches_presence: false };
+        let news = News::Attached {
+            epoch,
+            taken,
+            made: Some(9),
+            forgotten: 0,
+            watches_presence: false,
+            seat: Default::default(),
+        };
         self.gateway.handle_dispatch(&mut self.cx, Dispatch { to: vec![receipt], news });
     }
 
@@ -333,8 +339,14 @@ fn a_large_view_takes_turns_with_deliveries_that_stay_behind() {
         let receipt = Receipt { session, binding: Binding(1), seq, ack: 0, last_failure: 0 };
         it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
     };
-    let attached =
-        News::Attached { epoch, taken: 0, made: Some(9), forgotten: 0, watches_presence: false };
+    let attached = News::Attached {
+        epoch,
+        taken: 0,
+        made: Some(9),
+        forgotten: 0,
+        watches_presence: false,
+        seat: Default::default(),
+    };
     let change = |base| {
         let (base, version, body) = (Version(base), Version(base + 1), vec![0; 1 << 20].into());
         News::View(ViewNews::Change { base, version, is_whole: true, body })
