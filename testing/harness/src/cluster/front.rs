@@ -135,7 +135,7 @@ impl Cluster {
     pub fn add_forwarder_on_the_segment(&self) -> Result<String> {
         let number = self.forwarders_made.fetch_add(1, Relaxed) + 1;
         let (network, place) = (&self.site.network, 10_000 + number);
-        let machine = network.plug(place, 0)?;
+        let machine = network.plug((place, 0), 0)?;
         machine.run("ip", &format!("route add default via {}\n", network.directory(0)))?;
         self.start_forwarder(number, machine, &network.node(place).to_string(), Table::new())
     }

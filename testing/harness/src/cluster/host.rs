@@ -146,7 +146,7 @@ impl Machines {
     /// Makes this many, numbered from 0.
     pub fn new(count: usize) -> Result<Self> {
         let site = Site::new(&Plan::new(""))?;
-        let namespaces = (1..=count).map(|number| site.network.plug(number, count));
+        let namespaces = (1..=count).map(|number| site.network.plug((number, 0), count));
         Ok(Self { namespaces: namespaces.collect::<Result<_>>()?, site })
     }
 

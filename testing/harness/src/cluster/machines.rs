@@ -94,6 +94,7 @@ impl Cluster {
         ensure!(machine.runs.current.is_none(), "{node} is running already");
         let mut command = tethered(&machine.program);
         command
+            .envs(self.plan.environment.iter().copied())
             .args(&machine.arguments)
             .arg("--config")
             .arg(self.configure(number(node)?, &machine.settings)?);
@@ -323,7 +324,8 @@ impl Cluster {
             return Ok(network.clone());
         }
         let neighbours = self.machines.lock().len();
-        let network = self.site.network.plug(number(node)?, neighbours)?;
+        let zone = number(node)?.checked_rem(self.plan.zones).unwrap_or(0);
+        let network = self.site.network.plug((number(node)?, zone), neighbours)?;
         machine.lock().network = Some(network.clone());
         Ok(network)
     }

@@ -60,6 +60,7 @@ pub use self::{
     host::{Daemon, Host, Machines},
     lag::Lag,
     namespace::Namespace,
+    network::PeerTraffic,
     network::{Cut, SILENCE_MARK},
     operator::DRAIN_LIMIT,
     process::{Process, Usage, tethered},
@@ -80,6 +81,8 @@ pub struct Plan {
     pub program: PathBuf,
     /// What comes before `--config FILE`.
     pub arguments: Vec<String>,
+    /// Further variables for the nodes' environment.
+    pub environment: Vec<(&'static str, &'static str)>,
     /// How many nodes start. They are named `n1`, `n2` and so on.
     pub nodes: usize,
     /// Which directory they use.
@@ -172,6 +175,7 @@ impl Plan {
         Self {
             program: program.into(),
             arguments: Vec::new(),
+            environment: Vec::new(),
             nodes: 4,
             directory: DirectoryKind::Etcd,
             directory_syncs: false,
@@ -393,10 +397,9 @@ impl Cluster {
         self.balancer.as_ref().context("there is no load balancer")?.limit_cpu(cores)
     }
 
-    /// The bytes that nodes have sent each other, with the packets' headers. On loopback that
-    /// can't be told.
-    pub fn peer_bytes(&self) -> Option<u64> {
-        self.site.network.peer_bytes().ok()
+    /// What nodes have sent each other. On loopback that can't be told.
+    pub fn peer_traffic(&self) -> Option<PeerTraffic> {
+        self.site.network.peer_traffic().ok()
     }
 
     /// Where the node's admin API listens.

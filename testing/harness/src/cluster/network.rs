@@ -38,6 +38,8 @@ pub const SILENCE_MARK: u32 = 0x0dec;
 const FORWARDERS: &str = "10.78.0.0/16";
 
 /// The bridge's port for the outside. A node's port has the node's name.
+/// More zones than this are counted as if some were the same.
+const MOST_ZONES: usize = 16;
 const OUTSIDE: &str = "outside";
 const OUTSIDE_MAC: &str = "02:00:00:01:00:00";
 
@@ -64,6 +66,17 @@ pub(super) struct Network {
     _reservation: Option<TcpListener>,
 }
 
+/// What nodes have sent each other, as the bridge has counted it.
+#[derive(Debug, Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub struct PeerTraffic {
+    /// With the packets' headers.
+    pub bytes: u64,
+    /// The packets that end a write.
+    pub writes: u64,
+    /// What went to another zone, without the headers.
+    pub zone_bytes: u64,
+}
+
 impl Network {
     pub(super) fn bridged() -> Result<Self> {
         let (switch, outside) = (Namespace::create(0)?, Namespace::create(1 << 21)?);
@@ -87,7 +100,12 @@ impl Network {
         let silence = format!("rule add pref 1 fwmark {SILENCE_MARK} blackhole\n");
         let local = "rule add pref 2 lookup local\nrule del pref 0\n";
         network.outside.run("ip", &(silence + local))?;
-        let count = format!("iif != \"{OUTSIDE}\" oif != \"{OUTSIDE}\" counter");
+        // A node's port is in the group of its zone. Each write to a socket ends with a push.
+        let same_zone = Vec::from_iter((0..MOST_ZONES).map(|it| format!("{it} . {it}"))).join(", ");
+        let count = format!(
+            "iif \"{OUTSIDE}\" accept; oif \"{OUTSIDE}\" accept; counter; tcp flags psh counter; \
+             iifgroup . oifgroup != {{ {same_zone} }} counter"
+        );
         let chain = format!("chain count {{ type filter hook forward priority 1;\n{count}\n}}");
         network.firewall(&format!("table bridge peers {{\n{chain}\n}}\n"))?;
         Ok(network)
@@ -151,7 +169,11 @@ impl Network {
 
     /// Gives a node its network. It knows the hardware addresses of the first `neighbours` nodes,
     /// since one kernel would have to deliver each of their ARP broadcasts to all the others.
-    pub(super) fn plug(&self, number: usize, neighbours: usize) -> Result<Namespace> {
+    pub(super) fn plug(
+        &self,
+        (number, zone): (usize, usize),
+        neighbours: usize,
+    ) -> Result<Namespace> {
         let Some(switch) = &self.switch else { return Ok(self.outside.clone()) };
         let (port, namespace) = (super::name(number), Namespace::create(1 << 15)?);
         let mut script = format!("addr add {}/16 dev eth0\n", self.node(number));
@@ -164,7 +186,8 @@ impl Network {
         for other in (1..=neighbours).filter(|other| *other != number) {
             script += &neighbour(self.node(other), &mac(other));
         }
-        switch.run("ip", &cable(&port, &mac(number), &namespace))?;
+        let group = format!("link set {port} group {}\n", zone % MOST_ZONES);
+        switch.run("ip", &(cable(&port, &mac(number), &namespace) + &group))?;
         // Without flooding, what is sent to a switched-off node costs the others nothing.
         let entry = format!("fdb replace {} dev {port} master static", mac(number));
         switch.run("bridge", &format!("link set dev {port} flood off\n{entry}\n"))?;
@@ -219,11 +242,17 @@ impl Network {
         lag::delay_clients(&self.outside, self.client(0), CLIENT_ADDRESSES as u32, round_trip)
     }
 
-    /// The bytes of all packets that went from a node to another.
-    pub(super) fn peer_bytes(&self) -> Result<u64> {
+    pub(super) fn peer_traffic(&self) -> Result<PeerTraffic> {
+        const HEADER_BYTES: u64 = 52;
         let table = self.switch()?.ask("nft", "list table bridge peers\n")?;
-        let mut words = table.split_whitespace().skip_while(|word| *word != "bytes");
-        Ok(words.nth(1).context("nft shows no counter")?.parse()?)
+        let words = Vec::from_iter(table.split_whitespace());
+        let counts = words.windows(2).filter(|it| matches!(it[0], "packets" | "bytes"));
+        let counts: Vec<u64> = counts.map(|it| it[1].parse()).collect::<Result<_, _>>()?;
+        let [_, bytes, writes, _, far_packets, far_bytes] = counts[..] else {
+            anyhow::bail!("nft shows other counters: {table}");
+        };
+        let zone_bytes = far_bytes.saturating_sub(far_packets * HEADER_BYTES);
+        Ok(PeerTraffic { bytes, writes, zone_bytes })
     }
 
     fn firewall(&self, script: &str) -> Result<()> {

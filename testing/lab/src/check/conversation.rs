@@ -44,7 +44,8 @@ impl Conversation {
             highest_answered: 0,
             out_of_turn: 0,
             broadcasts,
-            shown: (actor.kind() == Kind::Match).then(|| Box::new(Shown::new(client, actor))),
+            shown: matches!(actor.kind(), Kind::Match | Kind::SeatedMatch)
+                .then(|| Box::new(Shown::new(client, actor))),
         }
     }
 

@@ -91,7 +91,10 @@ impl Director<'_> {
         self.take(Step::Seeding, "seeding", for_all_actors)?;
         self.take(Step::PointingReports, "telling actors where to report", for_all_actors)?;
         self.take(Step::LoggingIn, "logging in", for_all_clients)?;
-        stage("settling", || self.wait_settled())?;
+        stage("settling", || {
+            self.setup.population.workload.has_seats().then(|| watch::await_seats(&self.cluster));
+            self.wait_settled()
+        })?;
         traffic.census = Census::of(&self.cluster, 0);
         traffic.timed = self.play()?;
         self.take(Step::Stopping, "waiting for the last answers", patience)?;

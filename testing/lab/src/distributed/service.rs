@@ -130,6 +130,7 @@ impl<'a> Service<'a> {
         match &self.server {
             Server::Node(number, daemon) => {
                 let mut command = tethered(&self.setup.options.plan.program);
+                command.envs(crate::game::environment(&self.setup.population.workload));
                 command.args(crate::version_arguments(self.game_version.load(SeqCst)));
                 command.arg("--config").arg(self.configure(*number)?);
                 daemon.start(command)

@@ -19,6 +19,9 @@ pub(crate) type Player = TestActor<{ Kind::Player as u8 }>;
 pub(crate) type Room = TestActor<{ Kind::Room as u8 }>;
 /// One of a block whose mode is real-time.
 pub(crate) type Match = TestActor<{ Kind::Match as u8 }>;
+pub(crate) type SeatedRoom = TestActor<{ Kind::SeatedRoom as u8 }>;
+pub(crate) type SeatedMatch = TestActor<{ Kind::SeatedMatch as u8 }>;
+pub(crate) type Companion = TestActor<{ Kind::Companion as u8 }>;
 
 #[data]
 #[derive(Default)]
@@ -45,8 +48,16 @@ struct Member {
 }
 
 impl<const KIND: u8> Actor for TestActor<KIND> {
-    const KIND: &str = ["test-player", "test-room", "test-match"][KIND as usize];
-    const REAL_TIME: bool = KIND == Kind::Match as u8;
+    const KIND: &str = [
+        "test-player",
+        "test-room",
+        "test-match",
+        "test-seated-room",
+        "test-seated-match",
+        "/test-player",
+    ][KIND as usize];
+    const REAL_TIME: bool = KIND == Kind::Match as u8 || KIND == Kind::SeatedMatch as u8;
+    const SEATS: bool = KIND == Kind::SeatedRoom as u8 || KIND == Kind::SeatedMatch as u8;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Seed>().public::<Inspect>().public::<Enter>().public::<Goodbye>();
@@ -187,11 +198,8 @@ where
     Player: Handle<M>,
     Room: Handle<M>,
     Match: Handle<M>,
+    SeatedRoom: Handle<M>,
+    SeatedMatch: Handle<M>,
 {
-    let told = match to.kind() {
-        Kind::Player => cx.try_tell(&to.actor::<Player>(), message),
-        Kind::Room => cx.try_tell(&to.actor::<Room>(), message),
-        Kind::Match => cx.try_tell(&to.actor::<Match>(), message),
-    };
-    told.expect("the receiver keeps up")
+    super::with_actor!(to, |actor| cx.try_tell(&actor, message)).expect("the receiver keeps up")
 }

@@ -1,5 +1,5 @@
-//! The game that workloads run, on the public API alone. It has three kinds of actor, [`Player`],
-//! [`Room`] and [`Match`], and each is a [`TestActor`] with the same handlers. A lobby is a room.
+//! The game that workloads run, on the public API alone. Each of its [kinds](Kind) of actor is a [`TestActor`]
+//! with the same handlers. A lobby is a room.
 //!
 //! A test actor only does as it is told and says what it did. The judging is in [`crate::check`].
 
@@ -14,11 +14,11 @@ use decant::{Actor, Address, Game, Opaque, Ref, data};
 use serde::Deserialize;
 
 pub(crate) use self::{
-    actor::{Match, Player, Room, TestActor},
+    actor::{Companion, Match, Player, Room, SeatedMatch, SeatedRoom, TestActor},
     messages::*,
     payload::{Collections, Mark, Payload, Shape, checksum},
 };
-use crate::workload::Size;
+use crate::workload::{Size, Workload};
 
 /// Well under the largest message, so that seeding doesn't hold up a connection. It is a whole
 /// number of records.
@@ -26,10 +26,35 @@ const SEED_BYTES: usize = 3900 * payload::RECORD_BYTES;
 
 /// What a token must cover for a client to play.
 pub(crate) const ALL_ACTORS: [&str; 3] = ["test-player/*", "test-room/*", "test-match/*"];
+/// What it must cover besides, if the workload has seats or groups.
+const PLACED_ACTORS: [&str; 3] = ["test-seated-room/*", "test-seated-match/*", "/test-player/*"];
+
+/// The variables that give a node the kinds with seats, and that of groups. Such kinds change how a cluster places
+/// all its actors, and which releases it can have, so they are there only for a workload that uses them.
+const SEATS: &str = "DECANT_LAB_SEATS";
+const GROUPS: &str = "DECANT_LAB_GROUPS";
+
+pub(crate) fn environment(
+    workload: &Workload,
+) -> impl Iterator<Item = (&'static str, &'static str)> + use<> {
+    let has_groups = workload.clients.iter().any(|block| block.player_beside_joined);
+    [(SEATS, workload.has_seats()), (GROUPS, has_groups)]
+        .into_iter()
+        .filter(|it| it.1)
+        .map(|it| (it.0, "1"))
+}
+
+/// The patterns of a token for this workload.
+pub(crate) fn actors_of(workload: &Workload) -> impl Iterator<Item = &'static str> + use<> {
+    ALL_ACTORS.into_iter().chain(environment(workload).take(1).flat_map(|_| PLACED_ACTORS))
+}
 
 /// Adds the workloads' actors to a game.
 pub(crate) fn with_test_actors(game: Game) -> Game {
-    game.actor::<Player>().actor::<Room>().actor::<Match>()
+    let has = |variable| std::env::var_os(variable).is_some();
+    let game = game.actor::<Player>().actor::<Room>().actor::<Match>();
+    let game = if has(SEATS) { game.actor::<SeatedRoom>().actor::<SeatedMatch>() } else { game };
+    if has(GROUPS) { game.actor::<Companion>() } else { game }
 }
 
 /// Which kind of actor a key names.
@@ -39,10 +64,47 @@ pub(crate) enum Kind {
     Player,
     #[serde(alias = "lobby")]
     Room,
-    /// A workload chooses this by its mode alone.
+    /// A workload chooses this and the next two by its `mode` and its `seats`.
     #[serde(skip)]
     Match,
+    #[serde(skip)]
+    SeatedRoom,
+    #[serde(skip)]
+    SeatedMatch,
+    /// A client's own player that lives beside the actor it has joined. Its key says [`Player`](Self::Player).
+    #[serde(skip)]
+    Companion,
 }
+
+/// Evaluates an expression with a `Ref` to the actor of a key, whatever its kind.
+macro_rules! with_actor {
+    ($key:expr, |$actor:ident| $body:expr) => {{
+        use $crate::game::{Kind, Match, Player, Room, SeatedMatch, SeatedRoom};
+        match $key.kind() {
+            Kind::Player | Kind::Companion => {
+                let $actor = $key.actor::<Player>();
+                $body
+            }
+            Kind::Room => {
+                let $actor = $key.actor::<Room>();
+                $body
+            }
+            Kind::Match => {
+                let $actor = $key.actor::<Match>();
+                $body
+            }
+            Kind::SeatedRoom => {
+                let $actor = $key.actor::<SeatedRoom>();
+                $body
+            }
+            Kind::SeatedMatch => {
+                let $actor = $key.actor::<SeatedMatch>();
+                $body
+            }
+        }
+    }};
+}
+use with_actor;
 
 /// Names an actor or a client: its kind, a slot in the population, and which life in that slot.
 #[data(key)]
@@ -52,15 +114,18 @@ pub(crate) struct Key(pub(crate) u64);
 impl Key {
     const ROOM_BIT: u64 = 1 << 63;
     const MATCH_BIT: u64 = 1 << 62;
-    const KIND_BITS: u64 = Self::ROOM_BIT | Self::MATCH_BIT;
+    const SEATS_BIT: u64 = 1 << 61;
+    const KIND_BITS: u64 = Self::ROOM_BIT | Self::MATCH_BIT | Self::SEATS_BIT;
 
-    /// `life` has 30 bits.
+    /// `life` has 29 bits.
     pub(crate) const fn new(kind: Kind, slot: u32, life: u32) -> Self {
         let number = ((life as u64) << 32 | slot as u64) & !Self::KIND_BITS;
         Self(match kind {
-            Kind::Player => number,
+            Kind::Player | Kind::Companion => number,
             Kind::Room => number | Self::ROOM_BIT,
             Kind::Match => number | Self::MATCH_BIT,
+            Kind::SeatedRoom => number | Self::ROOM_BIT | Self::SEATS_BIT,
+            Kind::SeatedMatch => number | Self::MATCH_BIT | Self::SEATS_BIT,
         })
     }
 
@@ -70,9 +135,11 @@ impl Key {
     }
 
     pub(crate) fn kind(self) -> Kind {
-        match self.0 & Self::KIND_BITS {
-            0 => Kind::Player,
-            Self::MATCH_BIT => Kind::Match,
+        match (self.0 & (Self::ROOM_BIT | Self::MATCH_BIT), self.0 & Self::SEATS_BIT > 0) {
+            (0, _) => Kind::Player,
+            (Self::MATCH_BIT, false) => Kind::Match,
+            (Self::MATCH_BIT, true) => Kind::SeatedMatch,
+            (Self::ROOM_BIT, true) => Kind::SeatedRoom,
             _ => Kind::Room,
         }
     }
@@ -96,11 +163,14 @@ impl Key {
     }
 
     pub(crate) fn address(self) -> Address {
-        match self.kind() {
-            Kind::Player => self.actor::<Player>().address().clone(),
-            Kind::Room => self.actor::<Room>().address().clone(),
-            Kind::Match => self.actor::<Match>().address().clone(),
-        }
+        with_actor!(self, |actor| actor.address().clone())
+    }
+
+    /// The address of this player in the group of `anchor`.
+    pub(crate) fn address_beside(self, anchor: Self) -> Address {
+        with_actor!(anchor, |anchor| Companion::beside(&anchor, self.address().key())
+            .address()
+            .clone())
     }
 }
 

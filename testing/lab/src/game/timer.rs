@@ -4,9 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use decant::{Actor, Context, Failure, Handle, HandleAnswer, TimerId, data};
 
-use super::{
-    Key, Kind, Mark, Match, Player, Room, TestActor, TimerTraits, actor::tell, messages::*,
-};
+use super::{Key, Mark, TestActor, TimerTraits, actor::tell, messages::*};
 use crate::{
     clock::{self, Time},
     workload::Size,
@@ -56,11 +54,7 @@ impl Timer {
         cx: &mut Context<impl HandleAnswer<LastReport, Then = ()>>,
     ) {
         if let Some((to, 1..)) = self.reports.last() {
-            let asked = match to.kind() {
-                Kind::Player => cx.try_ask(&to.actor::<Player>(), LastReport { from }, ()),
-                Kind::Room => cx.try_ask(&to.actor::<Room>(), LastReport { from }, ()),
-                Kind::Match => cx.try_ask(&to.actor::<Match>(), LastReport { from }, ()),
-            };
+            let asked = super::with_actor!(to, |actor| cx.try_ask(&actor, LastReport { from }, ()));
             asked.expect("the receiver keeps up");
             self.unconfirmed += 1;
         }

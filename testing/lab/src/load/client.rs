@@ -254,6 +254,7 @@ impl Client {
         let node = cluster::number(node).unwrap_or(0) as u32;
         self.player.untie(Support::Stream, shared);
         self.player.tie(Support::Stream, node, shared);
+        self.player.gateway = node;
         if let Some(place) = link.and_then(|link| self.place_of(link)) {
             self.connections[place].holders.push((clock::now(), node));
         }

@@ -21,6 +21,8 @@ pub(super) struct Player {
     pub(super) seat: Seat,
     login_due: Time,
     career: u32,
+    /// The node that has its connection.
+    pub(super) gateway: u32,
     /// The channel to its own player actor, until that is closed.
     own: Option<Channel>,
     own_ack: u64,
@@ -73,14 +75,12 @@ impl Player {
         let seat = shared.population.seat(key);
         let career = shared.records.careers.len() as u32;
         let (probe, via_player) = (seat.probe, seat.via_player);
-        shared.records.careers.push(Career {
-            client: key,
-            player: actor,
-            probe,
-            via_player,
-            ties: Vec::new(),
-        });
-        let own = session.join(actor.address(), false);
+        let is_beside = shared.population.workload.clients[seat.block].player_beside_joined;
+        let beside = is_beside.then(|| shared.current(seat.joins));
+        let record =
+            Career { client: key, player: actor, beside, probe, via_player, ties: Vec::new() };
+        let own = session.join(record.address(), false);
+        shared.records.careers.push(record);
         let last = if seat.returns_from.is_some() {
             send(session, own, &Ping, true)
         } else {
@@ -94,6 +94,7 @@ impl Player {
             seat,
             login_due: due,
             career,
+            gateway: 0,
             own,
             own_ack: 0,
             own_step,
@@ -356,7 +357,11 @@ impl Player {
             .chain([played.stamp])
             .for_each(|stamp| shared.records.owners.see(stamp));
         if let Some(due) = stay.conversation.answer(&played, &mut shared.records.findings) {
-            shared.records.answers.count(clock::now());
+            let now = clock::now();
+            shared.records.answers.count(now);
+            if played.via.iter().chain([&played.stamp]).all(|it| it.node == self.gateway) {
+                shared.records.local_answers.count(now);
+            }
             if self.seat.timed {
                 shared.time(self.career, due, false);
             }

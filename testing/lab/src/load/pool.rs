@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     clock::{self, NEVER, Time, seconds},
-    game::{ALL_ACTORS, Key},
+    game::{self, Key},
     workload::{Pace, Purpose, exponential},
 };
 
@@ -136,7 +136,8 @@ impl ClientPool {
         };
         let Some(own) = own else { return };
         let mut random = self.shared.population.draws.of(Purpose::Client, [key.0]);
-        let claims = Claims::new(key.address().key(), ALL_ACTORS, Duration::from_secs(7 * 86_400));
+        let actors = game::actors_of(&self.shared.population.workload);
+        let claims = Claims::new(key.address().key(), actors, Duration::from_secs(7 * 86_400));
         let options = Options {
             name: format!("{:x}", random.u64(..)),
             token: self.minter.mint(&claims),

@@ -28,6 +28,8 @@ pub(crate) struct Records {
     /// The same for returning clients, until their players answered, and when each was due.
     pub(crate) wakes_us: Vec<(Time, u32)>,
     pub(crate) answers: Answers,
+    /// Those for which the client's connection and all actors on the way were on one node.
+    pub(crate) local_answers: Answers,
     pub(crate) streams: Streams,
 }
 
@@ -70,9 +72,18 @@ pub(crate) struct Career {
     pub(crate) client: Key,
     /// Its own player actor.
     pub(crate) player: Key,
+    /// The actor in whose group that is.
+    pub(crate) beside: Option<Key>,
     pub(crate) probe: bool,
     pub(crate) via_player: bool,
     pub(crate) ties: Vec<Tie>,
+}
+
+impl Career {
+    /// That of its own player actor.
+    pub(crate) fn address(&self) -> decant::Address {
+        self.beside.map_or_else(|| self.player.address(), |it| self.player.address_beside(it))
+    }
 }
 
 /// Something that a client depended on for a while.
@@ -127,6 +138,7 @@ impl Records {
         self.logins_us.extend(other.logins_us);
         self.wakes_us.extend(other.wakes_us);
         self.answers.0.extend(other.answers.0);
+        self.local_answers.0.extend(other.local_answers.0);
         self.streams.moved += other.streams.moved;
         self.streams.resumes += other.streams.resumes;
         self.streams.handovers += other.streams.handovers;

@@ -77,7 +77,7 @@ impl Shared {
         self.note_vacancy(actor);
     }
 
-    fn current(&self, slot: u32) -> Key {
+    pub(super) fn current(&self, slot: u32) -> Key {
         self.population.actor(slot, self.lives.get(&slot).copied().unwrap_or(0))
     }
 

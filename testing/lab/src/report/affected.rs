@@ -18,7 +18,7 @@ impl<'a> Affected<'a> {
     pub(super) fn new(windows: &'a [Window], careers: &[Career]) -> Self {
         let causes = careers.par_iter().map(|career| {
             let through = |tie: &Tie| {
-                let (tie, actor) = (*tie, actor_of(tie, career.player));
+                let (tie, actor) = (*tie, actor_of(tie, career));
                 let touched = windows
                     .iter()
                     .enumerate()
@@ -28,6 +28,12 @@ impl<'a> Affected<'a> {
             career.ties.iter().flat_map(through).collect()
         });
         Self { windows, causes: causes.collect() }
+    }
+
+    /// How many players the event has touched, whether or not they sent anything meanwhile.
+    pub(super) fn count(&self, event: usize) -> usize {
+        let is_ours = |(window, _): &(usize, _)| self.windows[*window].event == event;
+        self.causes.iter().filter(|causes| causes.iter().any(is_ours)).count()
     }
 
     /// The windows that this delay falls in and whose drain or move touched its player.
@@ -43,10 +49,11 @@ pub(super) fn falls_in(delay: &Delay, window: &Window) -> bool {
     delay.due <= window.until && window.from <= delay.arrival()
 }
 
-fn actor_of(tie: &Tie, player: Key) -> Option<Key> {
+/// A player that lives beside an actor is wherever that is.
+fn actor_of(tie: &Tie, career: &Career) -> Option<Key> {
     match tie.to {
         Support::Stream => None,
-        Support::Player => Some(player),
+        Support::Player => career.beside.or(Some(career.player)),
         Support::Joined(actor) => Some(actor),
     }
 }
@@ -96,7 +103,14 @@ mod tests {
         }];
         let is_affected = |to, node, (from, until), (due, micros)| {
             let ties = vec![Tie { to, node, from: Time(from), until: Time(until) }];
-            let careers = [Career { client, player: client, probe: true, via_player: false, ties }];
+            let careers = [Career {
+                client,
+                player: client,
+                beside: None,
+                probe: true,
+                via_player: false,
+                ties,
+            }];
             let delay = Delay { due: Time(due), micros, career: 0, is_broadcast: false };
             Affected::new(&windows, &careers).causes(&delay).next().is_some()
         };

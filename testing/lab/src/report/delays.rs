@@ -70,7 +70,14 @@ impl<'a> Delays<'a> {
         let quiet: Vec<_> =
             self.between(Time(0), until).iter().filter(|d| d.arrival() <= until).collect();
         let last = quiet.iter().copied().filter(|delay| delay.arrival() + QUIET_WINDOW >= until);
+        let median_of_answers = |via_player: bool| {
+            let career = |it: &Delay| &self.outcome.records.careers[it.career as usize];
+            let answers = quiet.iter().copied().filter(|it| !it.is_broadcast);
+            of(answers.filter(|it| career(it).via_player == via_player), 0.5)
+        };
         Quiet {
+            direct_p50_ms: median_of_answers(false),
+            via_player_p50_ms: median_of_answers(true),
             p50_ms: of(quiet.iter().copied(), 0.5),
             p99_ms: of(quiet.iter().copied(), 0.99),
             worst_delay_p99_ms: quantile_ms(self.worst_of_each_probe(last), 0.99),
@@ -165,6 +172,8 @@ impl<'a> Delays<'a> {
             directory_read_p99_ms,
             at_s: self.outcome.population.workload.events[event].at_s,
             affected_players: worst_of_each(affected.iter().copied()).len(),
+            affected_share: self.affected.count(event) as f64
+                / self.outcome.census.streams.max(1) as f64,
             affected_probes: worsts.len(),
             worst_delay_p50_ms: quantile_ms(worsts.iter().copied(), 0.5),
             worst_delay_p99_ms: quantile_ms(worsts, 0.99),
@@ -229,7 +238,7 @@ impl<'a> Delays<'a> {
             ms: f64::from(delay.micros) / 1e3,
             due_s: seconds_from(self.outcome.timed.0, delay.due),
             block: self.outcome.population.client_block(career.client.slot()).name.clone(),
-            player: career.player.address().to_string(),
+            player: career.address().to_string(),
             joined: joined.unwrap_or_default(),
             stream_on: held.map(|tie| format!("n{}", tie.node)).unwrap_or_default(),
             probe: career.probe,

@@ -85,6 +85,7 @@ pub struct Streams {
     pub dials: u64,
     pub failed_dials: u64,
     pub least_share: Option<f64>,
+    pub seated_share: Option<f64>,
     pub idle_ping_ms: u128,
     pub first_logins_per_s: Option<f64>,
     pub logins: usize,
@@ -150,6 +151,7 @@ pub struct EventReport {
     pub slowest_s: f64,
     pub directory_read_p99_ms: f64,
     pub affected_players: usize,
+    pub affected_share: f64,
     pub affected_probes: usize,
     pub worst_delay_p50_ms: f64,
     pub worst_delay_p99_ms: f64,
@@ -173,6 +175,8 @@ pub struct WindowReport {
 #[derive(Debug, Serialize)]
 pub struct Quiet {
     pub p50_ms: f64,
+    pub direct_p50_ms: f64,
+    pub via_player_p50_ms: f64,
     pub p99_ms: f64,
     pub worst_delay_p99_ms: f64,
     pub delays: usize,
@@ -221,6 +225,8 @@ pub struct Cost {
     pub rss_mb_per_node: f64,
     pub disk_mb_written: f64,
     pub peer_mb_sent: Option<f64>,
+    pub zone_bytes_per_message: Option<f64>,
+    pub link_writes_per_message: Option<f64>,
     pub stored_mb: f64,
     pub rss_mb_at_end: f64,
     pub rss_bytes_per_stream: Option<f64>,

@@ -19,7 +19,7 @@ pub use self::fields::*;
 pub use crate::{check::Check, run::history::MarkKind};
 use crate::{
     clock::{NEVER, Time},
-    cluster::{self, DRAIN_LIMIT, Plan, Usage},
+    cluster::{self, DRAIN_LIMIT, PeerTraffic, Plan, Usage},
     load::micros,
     run::{
         Outcome,
@@ -163,7 +163,12 @@ fn cluster_report(
     }
 }
 
-fn streams(Outcome { records, history, idle_ping, census, population, .. }: &Outcome) -> Streams {
+fn streams(outcome: &Outcome) -> Streams {
+    let Outcome { records, history, idle_ping, census, population, timed: (zero, end), .. } =
+        outcome;
+    let at_rest = history.windows.iter().map(|window| window.done).fold(*zero, Time::max);
+    let [local, all] =
+        [&records.local_answers, &records.answers].map(|it| it.per_second(at_rest, *end));
     let first_clients =
         population.client_slots().filter(|slot| population.client_block(*slot).start_s == 0.0);
     let meets_fault = |(due, micros): &&(Time, u32)| {
@@ -179,6 +184,7 @@ fn streams(Outcome { records, history, idle_ping, census, population, .. }: &Out
         dials: records.streams.dials,
         failed_dials: records.streams.failed_dials,
         least_share: census.least_share,
+        seated_share: (all > 0.0).then(|| local / all),
         idle_ping_ms: idle_ping.as_millis(),
         first_logins_per_s: (history.logging_in)
             .map(|took| first_clients.count() as f64 / took.as_secs_f64()),
@@ -261,7 +267,9 @@ fn cost(Outcome { records, watch, history, census, timed: (zero, end), .. }: &Ou
     let mut cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
     let directory_reads_cores = cost_of_reads(watch, *zero).clamp(0.0, cores.directory);
     cores.directory -= directory_reads_cores;
-    let sent = first.zip(last).and_then(|(a, b)| b.peer_bytes?.checked_sub(a.peer_bytes?));
+    let sent = |count: fn(PeerTraffic) -> u64| {
+        Some(count(last?.peer_traffic?).checked_sub(count(first?.peer_traffic?))? as f64)
+    };
     let written = |reading: &Reading| {
         reading.nodes.iter().chain(&reading.store).map(|usage| usage.written_bytes).sum::<u64>()
     };
@@ -274,6 +282,8 @@ fn cost(Outcome { records, watch, history, census, timed: (zero, end), .. }: &Ou
         last.into_iter().flat_map(|reading| &reading.nodes).map(bytes).max().unwrap_or(0) as f64
             / MB
     };
+    let messages = first.zip(last).map(|(a, b)| measured_rate * b.at.since(a.at).as_secs_f64());
+    let messages = messages.filter(|count| *count > 0.0);
     let cpu_us = (cores.nodes + cores.directory + cores.store) * 1e6;
     Cost {
         messages_per_s,
@@ -282,7 +292,11 @@ fn cost(Outcome { records, watch, history, census, timed: (zero, end), .. }: &Ou
         disk_mb_written: first.zip(last).map_or(0, |(a, b)| written(b).saturating_sub(written(a)))
             as f64
             / MB,
-        peer_mb_sent: sent.map(|bytes| bytes as f64 / MB),
+        peer_mb_sent: sent(|it| it.bytes).map(|bytes| bytes / MB),
+        zone_bytes_per_message: sent(|it| it.zone_bytes)
+            .zip(messages)
+            .map(|(all, each)| all / each),
+        link_writes_per_message: sent(|it| it.writes).zip(messages).map(|(all, each)| all / each),
         directory_reads_cores,
         stored_mb: last.map_or(0, |reading| reading.disk_bytes + reading.object_bytes) as f64 / MB,
         rss_mb_at_end: largest(|usage| usage.rss_bytes),

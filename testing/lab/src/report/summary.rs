@@ -58,7 +58,8 @@ impl Report {
         let size = format!("{nodes} nodes, {actors} actors, {streams} streams");
         let Streams { moved, handovers, resumes, dials, .. } = self.streams;
         let least = self.streams.least_share.map(|it| format!("; least share {it:.2}"));
-        let least = least.unwrap_or_default();
+        let seated = self.streams.seated_share.map(|it| format!("; seated share {it:.2}"));
+        let least = least.into_iter().chain(seated).collect::<String>();
         let mut lines = vec![
             ("cluster", format!("{size}; {kind}, {storage}, tls {tls}, by {stream_move}")),
             (

@@ -166,6 +166,7 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
     plan.program = options.previous.clone().unwrap_or(plan.program);
     plan.network = options.network.or(workload.cluster.network).unwrap_or(plan.network);
     plan.zones = workload.cluster.zones.map_or(plan.zones, usize::from);
+    plan.environment.extend(crate::game::environment(workload));
     plan.balancer_notice_s = workload.cluster.balancer_notice_s;
     plan.client_round_trip = Duration::from_millis(workload.cluster.client_rtt_ms);
     let hits_store = |event: &Event| matches!(event.action, Action::Snapshots { .. });
@@ -325,7 +326,10 @@ impl Run<'_> {
         let begun = Instant::now();
         stage(&name, || generators.wait(self.limits.for_all_clients))?;
         self.history.lock().logging_in = Some(begun.elapsed());
-        stage("settling", || self.cluster.wait_settled())?;
+        stage("settling", || {
+            self.population.workload.has_seats().then(|| watch::await_seats(self.cluster));
+            self.cluster.wait_settled()
+        })?;
         traffic.census = Census::of(self.cluster, self.backend.connections());
         let start = clock::now() + Duration::from_millis(200);
         let (end_lives, is_over) = tokio::sync::watch::channel(false);

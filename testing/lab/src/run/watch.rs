@@ -15,7 +15,7 @@ use super::operator::Operator;
 use crate::{
     check::Incarnations,
     clock::{self, Time},
-    cluster::{self, Cluster, MachineTime, Usage, retry},
+    cluster::{self, Cluster, MachineTime, PeerTraffic, Usage, retry},
     load::{Generators, Instruction},
     workload::Squeezed,
 };
@@ -68,7 +68,7 @@ pub(crate) struct Reading {
     /// Of the one machine that runs them all, if there is one.
     pub(crate) machine: Option<MachineTime>,
     /// What the nodes have sent each other, if that can be told.
-    pub(crate) peer_bytes: Option<u64>,
+    pub(crate) peer_traffic: Option<PeerTraffic>,
     /// The nodes' folders.
     pub(crate) disk_bytes: u64,
     /// All objects, when they were last listed.
@@ -100,7 +100,7 @@ pub(super) fn look(
         generators: generators.usage(),
         balancer: cluster.balancer_usage(),
         machine: Some(MachineTime::now()),
-        peer_bytes: cluster.peer_bytes(),
+        peer_traffic: cluster.peer_traffic(),
         object_bytes,
         disk_bytes: cluster.running().iter().map(|node| cluster.disk_bytes(node)).sum(),
     };
@@ -153,6 +153,22 @@ pub(crate) fn look_for_the_given_up(watch: &Mutex<Watch>, cluster: &dyn Operator
     });
     for node in given_up.iter().flat_map(|node| cluster::number(node)) {
         watch.lock().incarnations.give_up(node as u32, clock::now());
+    }
+}
+
+/// Waits until all clients are at their seats, or no more have come to one for longer than they rest.
+pub(crate) fn await_seats(cluster: &dyn Operator) {
+    const PATIENCE: Duration = Duration::from_secs(15);
+    let (mut most, mut since) = (0, clock::now());
+    while clock::now().since(since) < PATIENCE {
+        std::thread::sleep(Duration::from_secs(1));
+        let statuses = cluster.statuses();
+        let seated = statuses.iter().map(|it| it.seated).sum();
+        if statuses.iter().all(|it| it.unseated == 0) {
+            return;
+        } else if seated > most + most / 1000 {
+            (most, since) = (seated, clock::now());
+        }
     }
 }
 

@@ -96,6 +96,8 @@ pub(crate) struct ActorBlock {
     pub(crate) reports_to: String,
     #[serde(default)]
     pub(crate) lifetime_s: f64,
+    #[serde(default)]
+    pub(crate) seats: bool,
 }
 
 /// How an actor's turns are made durable.
@@ -110,9 +112,11 @@ pub(crate) enum Mode {
 impl ActorBlock {
     /// Which of the game's actors the block is made of.
     pub(crate) fn runs_as(&self) -> Kind {
-        match self.mode {
-            Mode::Saved => self.kind,
-            Mode::RealTime => Kind::Match,
+        match (self.mode, self.seats) {
+            (Mode::Saved, false) => self.kind,
+            (Mode::Saved, true) => Kind::SeatedRoom,
+            (Mode::RealTime, false) => Kind::Match,
+            (Mode::RealTime, true) => Kind::SeatedMatch,
         }
     }
 }
@@ -146,6 +150,8 @@ pub(crate) struct ClientBlock {
     pub(crate) timed: bool,
     #[serde(default)]
     pub(crate) stall_s: f64,
+    #[serde(default)]
+    pub(crate) player_beside_joined: bool,
 }
 
 /// A number of bytes.
@@ -234,6 +240,10 @@ impl Workload {
         { times }.nth(node.checked_sub(self.cluster.nodes + 1)?)
     }
 
+    pub(crate) fn has_seats(&self) -> bool {
+        self.actors.iter().any(|block| block.seats)
+    }
+
     pub(crate) fn actor_block(&self, name: &str) -> Result<usize> {
         let found = self.actors.iter().position(|block| block.name == name);
         found.with_context(|| format!("no [[actors]] block is named {name:?}"))
@@ -278,6 +288,7 @@ impl Workload {
         block.state.check("state")?;
         block.timer_broadcast.check("timer_broadcast")?;
         not_negative(&[("lifetime_s", block.lifetime_s)])?;
+        ensure!(!block.seats || block.kind != Kind::Player, "seats needs a room or a lobby");
         if block.reports_to.is_empty() { Ok(()) } else { self.check_has_actors(&block.reports_to) }
     }
 
@@ -298,6 +309,10 @@ impl Workload {
         is_share("via_player", block.via_player)?;
         is_share("broadcast", block.broadcast)?;
         if !block.returns_from.is_empty() {
+            ensure!(
+                !block.player_beside_joined,
+                "a player that returns can't be beside another actor"
+            );
             self.check_returns_from(&block.returns_from)?;
         }
         self.check_has_actors(&block.joins)
