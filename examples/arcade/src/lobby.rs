@@ -87,7 +87,7 @@ impl Lobby {
         let room = Room::at(format!("{:012x}", cx.random().u64(..1 << 48)));
         for player in self.waiting.drain(..) {
             // A player whose actor is halted misses the match, which goes on without it.
-            cx.tell(&player, Matched { room: room.clone() });
+            cx.tell(&player, Matched { room: room.clone(), url: cx.url_of(&room) });
         }
         cx.broadcast(&Waiting { players: Vec::new() });
     }

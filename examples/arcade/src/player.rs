@@ -57,6 +57,9 @@ message!(Play, "play");
 #[derive(Debug)]
 pub struct Matched {
     pub room: Ref<Room>,
+    /// Where a client without a library should connect for this match.
+    #[data(added)]
+    pub url: Option<String>,
 }
 message!(Matched, "matched");
 

@@ -170,6 +170,8 @@ impl Actor for Room {
     // A step shouldn't wait for a disk, and an award does.
     const REAL_TIME: bool = true;
     const PRESENCE: bool = true;
+    // Its players connect to its node, and a drain moves them together.
+    const SEATS: bool = true;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Step>().public::<Look>().public::<Say>().internal::<Second>();

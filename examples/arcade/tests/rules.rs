@@ -3,12 +3,13 @@
 use std::{cmp::Ordering, time::Duration};
 
 use arcade::chat::{LONGEST_LINE, Said, Say};
+use arcade::coach::{HINTS, Hint};
 use arcade::lobby::{FULL_MATCH, LONGEST_WAIT};
 use arcade::player::{Award, GetProfile, Matched, Play, Profile};
 use arcade::room::{
     Board, Career, Cell, Direction, Left, Look, MATCH_SECONDS, Over, Piece, Step, Stepped, Taken,
 };
-use arcade::{Lobby, Player, Room};
+use arcade::{Coach, Lobby, Player, Room};
 use decant::{Actor, Code};
 use decant_testing::{Session, World};
 
@@ -55,6 +56,33 @@ fn a_full_lobby_starts_a_match_at_once_and_a_latecomer_waits_its_own_time() {
     assert!(world.received::<Matched>(&late).is_empty());
     world.advance(LONGEST_WAIT / 2);
     assert_ne!(world.received::<Matched>(&late)[0].room, rooms[0]);
+}
+
+#[test]
+fn a_lobby_names_the_url_of_the_rooms_node() {
+    let mut world = World::new(arcade::game());
+    let ann = queue_up(&mut world, "ann");
+    world.advance(LONGEST_WAIT);
+    let Matched { room, url } = world.received(&ann).remove(0);
+    assert!(url.is_some() && url == world.url_of(&room));
+
+    world.move_to(arcade::game()).unwrap();
+    assert!(world.url_of(&room).is_some_and(|new| Some(new) != url));
+    assert_eq!(World::new(arcade::game().without_seats()).url_of(&room), None);
+}
+
+#[test]
+fn a_coach_names_a_few_coins_to_its_own_player() {
+    let (mut world, room) = (World::new(arcade::game()), Room::at("r"));
+    let (ann, coach) = (world.join(&room, "ann").unwrap(), Coach::beside(&room, "ann"));
+    assert!(world.join(&coach, "bob").is_err_and(|why| why.code == Code::Denied));
+
+    let (coach, coins) =
+        (world.join(&coach, "ann").unwrap(), world.ask(&ann, Look {}).unwrap().coins);
+    for _ in 0..HINTS {
+        assert!(coins.contains(&world.ask(&coach, Hint {}).unwrap().unwrap()));
+    }
+    assert_eq!(world.ask(&coach, Hint {}).unwrap(), None);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 import type * as decant from "decant-client";
 
+export type Hint = Record<string, never>;
+export type Cell = { "x": number, "y": number };
 export type Say = { "text": string };
 export type At = { "node": string, "generation": bigint };
 export type Waiting = { "players": Array<string> };
@@ -9,14 +11,13 @@ export type Said = { "from": string, "text": string, "at": At };
 export type GetProfile = Record<string, never>;
 export type Profile = { "name": string, "coins": bigint, "matches": bigint, "wins": bigint, "room": string | null, "at": At };
 export type Play = { "lobby": string };
-export type Matched = { "room": string };
+export type Matched = { "room": string, "url": string | null };
 export type Step = { "direction": Direction };
 export type Direction = "up" | "down" | "left" | "right";
 export type Position = { "x": number, "y": number, "score": bigint, "away": boolean, "at": At };
 export type Look = Record<string, never>;
 export type Board = { "width": number, "height": number, "players": Map<string, Piece>, "coins": Set<Cell>, "seconds_left": number, "at": At };
 export type Piece = { "x": number, "y": number, "score": bigint, "away": boolean };
-export type Cell = { "x": number, "y": number };
 export type Career = Record<string, never>;
 export type Stepped = { "player": string, "x": number, "y": number, "score": bigint, "away": boolean };
 export type Taken = { "coin": Cell };
@@ -27,6 +28,14 @@ export type Scene = { "width": number, "height": number, "players": Map<string, 
 
 /** What each kind takes and sends. */
 export interface protocols {
+  "/coach": {
+    messages: {
+      "hint": (body: Hint) => Cell | null;
+    };
+    pushes: {
+    };
+    view: never;
+  };
   "lobby": {
     messages: {
       "say": (body: Say) => At;
@@ -69,60 +78,69 @@ export interface protocols {
 }
 
 const types: decant.Format[] = [
+  { struct: [] },
+  { struct: [["x", "u8"], ["y", "u8"]] },
   { struct: [["text", "string"]] },
   { struct: [["node", "string"], ["generation", "u64"]] },
   { struct: [["players", { list: "string" }]] },
-  { struct: [["from", "string"], ["text", "string"], ["at", 1]] },
+  { struct: [["from", "string"], ["text", "string"], ["at", 3]] },
   { struct: [] },
-  { struct: [["name", "string"], ["coins", "u64"], ["matches", "u64"], ["wins", "u64"], ["room", { option: "string" }, [192]], ["at", 1]] },
+  { struct: [["name", "string"], ["coins", "u64"], ["matches", "u64"], ["wins", "u64"], ["room", { option: "string" }, [192]], ["at", 3]] },
   { struct: [["lobby", "string"]] },
-  { struct: [["room", "string"]] },
-  { struct: [["direction", 9]] },
+  { struct: [["room", "string"], ["url", { option: "string" }, [192]]] },
+  { struct: [["direction", 11]] },
   { enum: [["up"], ["down"], ["left"], ["right"]] },
-  { struct: [["x", "u8"], ["y", "u8"], ["score", "u64"], ["away", "bool"], ["at", 1]] },
+  { struct: [["x", "u8"], ["y", "u8"], ["score", "u64"], ["away", "bool"], ["at", 3]] },
   { struct: [] },
-  { struct: [["width", "u8"], ["height", "u8"], ["players", { map: ["string", 13] }], ["coins", { set: 14 }], ["seconds_left", "u32"], ["at", 1]] },
+  { struct: [["width", "u8"], ["height", "u8"], ["players", { map: ["string", 15] }], ["coins", { set: 1 }], ["seconds_left", "u32"], ["at", 3]] },
   { struct: [["x", "u8"], ["y", "u8"], ["score", "u64"], ["away", "bool"]] },
-  { struct: [["x", "u8"], ["y", "u8"]] },
   { struct: [] },
   { struct: [["player", "string"], ["x", "u8"], ["y", "u8"], ["score", "u64"], ["away", "bool"]] },
-  { struct: [["coin", 14]] },
+  { struct: [["coin", 1]] },
   { struct: [["player", "string"]] },
-  { struct: [["seconds_left", "u32"], ["coin", { option: 14 }, [192]], ["at", 1]] },
+  { struct: [["seconds_left", "u32"], ["coin", { option: 1 }, [192]], ["at", 3]] },
   { struct: [["scores", { map: ["string", "u64"] }]] },
-  { struct: [["width", "u8"], ["height", "u8"], ["players", { map: ["string", 13] }], ["coins", { set: 14 }], ["seconds_left", "u32"]] },
+  { struct: [["width", "u8"], ["height", "u8"], ["players", { map: ["string", 15] }], ["coins", { set: 1 }], ["seconds_left", "u32"]] },
 ];
 
 /** Each gives an actor to join. */
 export const actors = {
+  ["/coach"]: refs<protocols["/coach"]>({
+    name: "/coach",
+    types,
+    messages: [
+      ["hint", 0, { option: 1 }],
+    ],
+    pushes: [],
+  }),
   ["lobby"]: refs<protocols["lobby"]>({
     name: "lobby",
     types,
     messages: [
-      ["say", 0, 1],
+      ["say", 2, 3],
     ],
-    pushes: [["waiting", 2], ["said", 3]],
+    pushes: [["waiting", 4], ["said", 5]],
   }),
   ["player"]: refs<protocols["player"]>({
     name: "player",
     types,
     messages: [
-      ["profile", 4, 5],
-      ["play", 6, "unit"],
+      ["profile", 6, 7],
+      ["play", 8, "unit"],
     ],
-    pushes: [["matched", 7], ["profile", 5]],
+    pushes: [["matched", 9], ["profile", 7]],
   }),
   ["room"]: refs<protocols["room"]>({
     name: "room",
     types,
     messages: [
-      ["step", 8, { option: 10 }],
-      ["look", 11, 12],
-      ["say", 0, 1],
-      ["career", 15, { option: 5 }],
+      ["step", 10, { option: 12 }],
+      ["look", 13, 14],
+      ["say", 2, 3],
+      ["career", 16, { option: 7 }],
     ],
-    pushes: [["board", 12], ["stepped", 16], ["taken", 17], ["left", 18], ["tick", 19], ["over", 20], ["said", 3]],
-    view: 21,
+    pushes: [["board", 14], ["stepped", 17], ["taken", 18], ["left", 19], ["tick", 20], ["over", 21], ["said", 5]],
+    view: 22,
   }),
 };
 

@@ -19,7 +19,8 @@ use decant_lab::{
 const BETWEEN_DRAINS: Duration = Duration::from_secs(5);
 
 fn main() -> Result<ExitCode> {
-    if let Some(code) = decant_lab::play_part(|_| arcade::game()) {
+    // The page can reach only one door.
+    if let Some(code) = decant_lab::play_part(|_| arcade::game().without_seats()) {
         return Ok(code);
     }
     let workload = Workload::parse(include_str!("workload.toml"))?;
