@@ -92,3 +92,7 @@ struct StatesPage;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/views.md")]
 struct ViewsPage;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/groups.md")]
+struct GroupsPage;

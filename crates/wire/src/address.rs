@@ -66,17 +66,26 @@ impl Address {
         self.name_and_anchor().map_or(&self.0, |(_, anchor)| anchor)
     }
 
+    /// Whether the two are in one group that has members.
+    pub fn is_beside(&self, other: &Self) -> bool {
+        (self.is_member() || other.is_member()) && self.group() == other.group()
+    }
+
     fn name_and_anchor(&self) -> Option<(&str, &str)> {
         self.is_member().then(|| self.key().split_once('/'))?
     }
 
-    /// Runs code for which no text is a member's address, as in the releases before groups. It must not panic.
+    /// Runs code for which no text is a member's address, as in the releases before groups.
     #[doc(hidden)]
     pub fn without_members<T>(code: impl FnOnce() -> T) -> T {
-        let outer = REFUSES_MEMBERS.replace(true);
-        let result = code();
-        REFUSES_MEMBERS.set(outer);
-        result
+        struct Restore(bool);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                REFUSES_MEMBERS.set(self.0);
+            }
+        }
+        let _restore = Restore(REFUSES_MEMBERS.replace(true));
+        code()
     }
 
     /// The whole address.
@@ -149,5 +158,6 @@ fn a_members_address_names_its_anchor() {
         assert_eq!(parts(text), Err(AddressError), "{text}");
     }
     assert!(Address::without_members(|| parts("/a/b/c/d").is_err() && parts("c/d").is_ok()));
-    assert!(parts("/a/b/c/d").is_ok());
+    let unwind = || Address::without_members(|| std::panic::resume_unwind(Box::new(())));
+    assert!(std::panic::catch_unwind(unwind).is_err() && parts("/a/b/c/d").is_ok());
 }

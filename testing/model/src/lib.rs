@@ -7,6 +7,7 @@ mod check;
 pub mod founding;
 pub mod front;
 pub mod garbage;
+pub mod groups;
 pub mod handoff;
 pub mod leases;
 pub mod partitions;

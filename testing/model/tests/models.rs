@@ -5,6 +5,7 @@
 use decant_model::founding::{self, Founding};
 use decant_model::front::{self, Front};
 use decant_model::garbage::{self, Garbage};
+use decant_model::groups::{self, Groups};
 use decant_model::handoff::{self, Handoff};
 use decant_model::leases::{self, Leases};
 use decant_model::partitions::checkpoints::{self, Checkpoints};
@@ -23,6 +24,7 @@ const TWO_REWINDS: Rewinds = Rewinds { asks: 2, deaths: 2, moves: 0, flaw: None 
 const REWIND_AND_MOVE: Rewinds = Rewinds { deaths: 1, moves: 1, ..TWO_REWINDS };
 const RELAYS: Relays = Relays { transactions: 3, faults: 2, flaw: None };
 const RETURN: Checkpoints = Checkpoints { stays: 2, turns: 1, cuts: 2, flaw: None };
+const GROUP: Groups = Groups { turns: 3, deaths: 1, moves: 1, flaw: None };
 const LOST: &str = "nothing acknowledged is lost";
 
 #[track_caller]
@@ -278,5 +280,25 @@ fn a_shared_link_needs_each_of_its_rules() {
         (AnswerOvertakes, Story::Attaches, ATTACH),
     ] {
         breaks(flaw, promise, check(Links { story, flaw: Some(flaw) }));
+    }
+}
+
+#[test]
+fn a_letter_within_a_group_may_run_before_its_turn_is_committed() {
+    holds("a group", check(GROUP));
+}
+
+#[test]
+fn early_letters_need_each_of_their_rules() {
+    use groups::Flaw::*;
+    const CAUSE: &str = "no turn is kept without its cause";
+    for (flaw, promise) in [
+        (RunUnlogged, CAUSE),
+        (RouteEarly, CAUSE),
+        (MoveApart, CAUSE),
+        (ShowUnsaved, "nothing that was shown is lost"),
+        (CaptureLate, CAUSE),
+    ] {
+        breaks(flaw, promise, check(Groups { flaw: Some(flaw), ..GROUP }));
     }
 }

@@ -180,9 +180,9 @@ impl World {
         restored.hear_from_every_actor()?;
         self.totals.count("restores", 1);
         let states = restored.history().restored_from.take().unwrap_or_default();
-        let actors = (0..self.plan.actors).map(address).chain([registrar()]);
+        let actors = self.plan.numbers().map(address).chain([registrar()]);
         // An actor that may end can't be told from one that was lost.
-        let mut lasting = actors.filter(|actor| actor.kind() != "match");
+        let mut lasting = actors.filter(|actor| !crate::game::may_end(actor));
         lasting.try_for_each(|actor| self.history().check_backup(&actor, seen.get(&actor), &states))
     }
 

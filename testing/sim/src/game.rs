@@ -34,15 +34,26 @@ pub(crate) fn registrar() -> Address {
     Address::new("room", "registrar").expect("the address is short")
 }
 
+/// From this number on, every fourth actor is the anchor of the next three.
+pub(crate) const GROUPED: u32 = 120_000_000;
+
 /// Every third actor is a match, which may end.
 pub(crate) fn address(number: u32) -> Address {
     let kind = if number % 3 == 2 { "match" } else { "room" };
-    Address::new(kind, &number.to_string()).expect("the address is short")
+    let text = match number % 4 {
+        place @ 1.. if number > GROUPED => format!("/{kind}/{number}/{}", address(number - place)),
+        _ => format!("{kind}/{number}"),
+    };
+    text.parse().expect("the address is short")
+}
+
+pub(crate) fn may_end(actor: &Address) -> bool {
+    actor.kind().ends_with("match")
 }
 
 /// These actors keep each bulky message until their next turn, so it fills their log.
 fn keeps_bulk(actor: &Address) -> bool {
-    actor.key().ends_with(['0', '2', '4', '6', '8'])
+    actor.name().ends_with(['0', '2', '4', '6', '8'])
 }
 
 /// Which actors are real-time: one bit for each last digit of their numbers.
@@ -51,14 +62,14 @@ pub struct RealTime(pub u16);
 
 impl RealTime {
     pub(crate) fn has(self, actor: &Address) -> bool {
-        let digit = actor.key().chars().last().and_then(|it| it.to_digit(10));
+        let digit = actor.name().chars().last().and_then(|it| it.to_digit(10));
         digit.is_some_and(|digit| self.0 >> digit & 1 == 1)
     }
 }
 
 /// These actors watch presence, and of half of what they push only the newest matters.
 fn watches_presence(actor: &Address) -> bool {
-    actor.key().ends_with(['1', '2', '5', '6'])
+    actor.name().ends_with(['1', '2', '5', '6'])
 }
 
 /// Where a message comes from, which makes it unique.
@@ -491,7 +502,7 @@ impl Actor<'_> {
                 self.state.ballast = noise(*bytes as usize, turn).into();
                 return;
             }
-            (Deed::End, _) if turn.address.kind() == "match" => {
+            (Deed::End, _) if may_end(turn.address) => {
                 turn.outputs.push(Output::Tell { to: registrar(), message: note(&Deed::Nothing) });
                 Output::End
             }

@@ -98,7 +98,7 @@ impl World {
         let death = pick(&mut self.rng, &[Death::Killed, Death::PowerLoss]);
         self.totals.count("deaths between parted zones", 1);
         self.stop(host, death)?;
-        self.ask_all((0..self.plan.actors).map(address))?;
+        self.ask_all(self.plan.numbers().map(address))?;
         self.wait_until("between parted zones, the actors don't answer", Self::players_left)?;
         self.wait_until("between parted zones, a dead node isn't recovered", Self::unrecovered)?;
         self.start(host);
@@ -107,7 +107,7 @@ impl World {
 
     /// No checkpoint covers what a player now writes to one actor, before its node dies.
     fn write_a_long_tail(&mut self) -> Verdict {
-        let actor = self.rng.u32(..self.plan.actors);
+        let actor = self.rng.u32(self.plan.numbers());
         let (turns, bytes) = pick(&mut self.rng, &[(150, 5_000), (40, 70_000), (12, 600_000)]);
         self.note(|| format!("LASTING {turns} turns of {bytes} bytes at {}", address(actor)));
         let (player, log) = (self.add_player(false), self.players.logs.len());
@@ -170,7 +170,7 @@ impl World {
             world.unfinished_drain()
         })?;
         self.wait_until("in a lasting fault, a dead node isn't recovered", Self::unrecovered)?;
-        self.ask_all((0..self.plan.actors).map(address))?;
+        self.ask_all(self.plan.numbers().map(address))?;
         self.wait_until("in a lasting fault, the actors don't answer", Self::players_left)?;
         if self.lasting.contains(&Fault::LastingZoneCut) {
             self.lose_a_node()?;

@@ -128,7 +128,7 @@ impl World {
     }
 
     pub(crate) fn move_actor(&mut self, from: Host) {
-        let actor = address(self.rng.u32(..self.plan.actors));
+        let actor = address(self.rng.u32(self.plan.numbers()));
         let to = name(self.rng.usize(..self.machines.len()));
         let hold_ms = if self.rng.u8(..4) == 0 { self.rng.u64(..300) } else { 0 };
         self.order(from, Command::Move { actor, to, hold_ms });
@@ -136,7 +136,7 @@ impl World {
 
     /// Asks every node where the actors are, to see that no route ever gets older.
     pub(crate) fn survey_routes(&mut self) {
-        let actors: Vec<_> = (0..self.plan.actors).map(address).collect();
+        let actors: Vec<_> = self.plan.numbers().map(address).collect();
         self.running()
             .into_iter()
             .for_each(|host| self.order(host, Command::Where(actors.clone())));

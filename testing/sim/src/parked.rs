@@ -91,7 +91,7 @@ impl World {
     }
 
     fn show_all(&mut self) -> Result<Vec<ActorDetails>, Violation> {
-        let shown = (0..self.plan.actors).map(|actor| self.show(address(actor)).transpose());
+        let shown = self.plan.numbers().map(|actor| self.show(address(actor)).transpose());
         shown.flatten().collect()
     }
 

@@ -12,7 +12,7 @@ use fastrand::Rng;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::faults::Fault;
 use crate::forwarders;
-use crate::game::RealTime;
+use crate::game::{GROUPED, RealTime};
 
 /// The shape of one run. Times are in microseconds.
 #[derive(Debug, Clone)]
@@ -31,6 +31,8 @@ pub struct Plan {
     pub players: usize,
     /// How many actors they play with.
     pub actors: u32,
+    /// Whether those are in groups.
+    pub has_groups: bool,
     /// Which of those are real-time.
     pub real_time: RealTime,
     /// How many seats most actors have, in the older game and in the newer.
@@ -100,6 +102,12 @@ impl Plan {
         if host >= self.late_zone_from { Some(self.zones) } else { host.checked_rem(self.zones) }
     }
 
+    /// The numbers of its actors.
+    pub(crate) fn numbers(&self) -> std::ops::Range<u32> {
+        let first = if self.has_groups { GROUPED } else { 0 };
+        first..first + self.actors
+    }
+
     /// The plan that this seed stands for.
     pub fn of(seed: u64) -> Self {
         let mut plan = Self::with_usual_tuning(seed);
@@ -152,6 +160,8 @@ impl Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7570_6772);
         plan.old_builds_percent = (rng.u8(..3) == 0).then(|| pick(rng, &[0, 0, 30]));
         plan.encode |= plan.old_builds_percent.is_some();
+        plan.has_groups =
+            plan.old_builds_percent.is_none() && Rng::with_seed(seed ^ 0x6772_6f75).u8(..5) < 2;
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
         let lags = [0, MILLISECOND, 5 * MILLISECOND, 30 * MILLISECOND];
         let lags = if plan.is_prompt(true) { &lags[..2] } else { &lags };
@@ -203,6 +213,7 @@ impl Plan {
             config: config(rng),
             players: rng.usize(2..=6),
             actors: rng.u32(2..=12),
+            has_groups: false,
             real_time: RealTime::default(),
             seats: [0; 2],
             watches: false,

@@ -26,6 +26,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     let door = |number: u32| DoorId(SocketAddrV4::new((10 << 24 | number).into(), 443));
     let doors = (0..nodes as u32 * doors_per_node).map(door).collect();
     let plan = Plan {
+        has_groups: false,
         is_short_of_memory: false,
         seed: 0,
         nodes,

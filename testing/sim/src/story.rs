@@ -29,7 +29,7 @@ impl World {
         self.heal()?;
         if self.plan.is_ruinous() {
             self.run_for(AFTERMATH)?;
-            self.ask_all((0..self.plan.actors).map(address))?;
+            self.ask_all(self.plan.numbers().map(address))?;
             self.run_for(SECOND)?;
             return self.judge(false);
         }
@@ -76,7 +76,7 @@ impl World {
     pub(crate) fn hear_from_every_actor(&mut self) -> Verdict {
         // By now no actor has an excuse for being halted.
         self.objects.was_damaged = false;
-        self.ask_all((0..self.plan.actors).map(address).chain([registrar()]))?;
+        self.ask_all(self.plan.numbers().map(address).chain([registrar()]))?;
         self.wait_until("the actors don't answer", Self::players_left)
     }
 

@@ -36,7 +36,12 @@ fn the_first_seeds_keep_every_promise() {
 /// All other nodes are drained when the last one's disk fails, and it restarts itself cordoned.
 #[test]
 fn players_finish_once_the_node_whose_disk_had_failed_is_uncordoned() {
-    keeps_every_promise(1, |_| Plan { partitions: 1, thread_lag: 0, ..Plan::of(40_204_832) });
+    keeps_every_promise(1, |_| Plan {
+        partitions: 1,
+        thread_lag: 0,
+        has_groups: false,
+        ..Plan::of(40_204_832)
+    });
 }
 
 #[test]
@@ -63,6 +68,16 @@ fn nodes_die_and_drain_while_two_zones_have_lost_each_other() {
         plan
     });
     assert_eq!(totals.covered["deaths between parted zones"], 20);
+}
+
+#[test]
+fn groups_stay_whole_and_lose_nothing_while_their_logs_lag() {
+    keeps_every_promise(60, |seed| {
+        use Fault::{Backup, Crash, Drain, Move, OneWayCut, SlowDisk};
+        let plan = family(seed, &[Move, Move, Drain, Crash, SlowDisk, OneWayCut, Backup]);
+        let real_time = RealTime(fastrand::Rng::with_seed(seed).u16(..));
+        Plan { has_groups: true, real_time, sync: 6_000, ambush_percent: 10, ..plan }
+    });
 }
 
 #[test]

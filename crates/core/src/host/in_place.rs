@@ -126,7 +126,7 @@ impl Host {
     ) {
         let slot = self.actors.recount(cx, id);
         if let Some(shard) = self.shards.get(id).filter(|_| !outputs.is_empty()) {
-            log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
+            shard.send(cx, log, slot.last_batch, &mut outputs);
         }
     }
 }

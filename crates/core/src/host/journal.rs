@@ -24,6 +24,8 @@ pub(crate) struct Journal {
     held: BTreeMap<ChunkNumber, (Instant, Vec<Outgoing>)>,
     /// The emptied lists of the last commit. The next chunks likely have as many outputs.
     spare: Vec<Vec<Outgoing>>,
+    /// The letters that [wait for no commit](super::Shard::send). They never follow a route, which could lead away.
+    pub(super) early_letters: Vec<crate::mail::Envelope>,
     reports: Vec<HostReport>,
     held_reports: Vec<(ChunkNumber, HostReport)>,
     log: LogStatus,

@@ -87,7 +87,7 @@ impl Resends {
                     })
                 }
             }
-            log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
+            shard.send(cx, log, slot.last_batch, &mut outputs);
             if !actor.has_unacked_letters() {
                 self.writing.remove(&id);
             }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use super::Journal;
 use crate::api::tuning::turns::QUEUE_BYTES;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::log::{ChunkNumber, Copier};
-use crate::mail::{Envelope, Mail};
+use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::Traffic;
 
 pub(crate) struct Shard {
@@ -117,6 +118,30 @@ impl Shard {
     /// The batch that the shard's outputs must wait for.
     pub(super) fn hold(&self) -> ChunkNumber {
         self.hold
+    }
+
+    /// Lets outputs leave once the log has committed `chunk`, which has the turns that made them.
+    ///
+    /// A letter within a group doesn't wait. Its receiver's turn comes later in the same log, and no split can part
+    /// the two, so no crash, move or backup keeps that turn without the sender's. `testing/model` checks this.
+    pub(super) fn send(
+        &self,
+        cx: &mut Context,
+        log: &mut Journal,
+        chunk: ChunkNumber,
+        outputs: &mut Vec<Outgoing>,
+    ) {
+        let ShardRecord { range, generation, .. } = self.record;
+        let stays_in_its_group = |output: &mut Outgoing| {
+            matches!(output, Outgoing::ToActor(id, Mail::Letter { to, letter, .. })
+                if to.is_beside(&letter.from) && range.group_of(*id) == Range::group(*id))
+        };
+        for output in outputs.extract_if(.., stays_in_its_group) {
+            let Outgoing::ToActor(to, mail) = output else { unreachable!("it is a letter") };
+            log.early_letters.push(Envelope { to, via: cx.me.id, generation, mail });
+            cx.wake_now();
+        }
+        log.hold(cx, chunk.max(self.hold), outputs);
     }
 
     pub(super) fn copier(&self) -> Option<&Copier> {

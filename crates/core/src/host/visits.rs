@@ -188,7 +188,7 @@ impl Host {
         if let Some(shard) = self.shards.get(id) {
             let batch = slot.shown_after.max(shard.hold());
             slot.audience.include(self.outflow.hold(batch, &outputs));
-            log.hold(cx, batch, &mut outputs);
+            shard.send(cx, log, batch, &mut outputs);
         }
     }
 
@@ -331,8 +331,8 @@ impl Host {
         if let Some(shard) = self.shards.get(id) {
             let batch = slot.shown_after.max(shard.hold());
             slot.audience.include(self.outflow.hold(batch, &report.outputs));
-            log.hold(cx, batch, &mut report.outputs);
-            log.hold(cx, slot.last_batch.max(shard.hold()), &mut report.acks);
+            shard.send(cx, log, batch, &mut report.outputs);
+            shard.send(cx, log, slot.last_batch, &mut report.acks);
         }
     }
 

@@ -13,6 +13,7 @@ mod data;
 mod deletion;
 mod doctor;
 mod erasure;
+mod groups;
 mod heroes;
 mod market;
 mod old_data;

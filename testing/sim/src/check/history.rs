@@ -124,6 +124,10 @@ pub(crate) struct History {
     pub(crate) rosters: super::rosters::Rosters,
     turns: FxHashMap<TurnId, Record>,
     actors: BTreeMap<Address, Career>,
+    /// The node that has run each group at each generation.
+    groups: BTreeMap<(Address, Generation), NodeId>,
+    /// In a story, whether the release before has cut shards within groups.
+    pub(crate) has_cut_groups: bool,
     /// The turns since the driver last looked, for the trace.
     pub(crate) fresh: Vec<TurnId>,
     /// A handler can't report this itself: the runtime would take it for the game's failure.
@@ -245,6 +249,13 @@ impl History {
         let is_late = self.is_at_rest
             && matches!(turn.input, Input::Timer(_) | Input::Effect(_) | Input::Letter { .. });
         ensure!(!is_late, Timers, "{actor} ran {:?} only when it was woken", turn.input);
+        // A split or a merge changes no owner, so one generation of a group has one.
+        let owner = *self.groups.entry((actor.anchor(), *generation)).or_insert(node);
+        ensure!(
+            owner == node || self.has_cut_groups,
+            Groups,
+            "{actor} ran on {node}, and its group on {owner}"
+        );
         let career = self.actors.entry(actor.clone()).or_default();
         let last = career.owner.replace((*generation, node));
         ensure!(
@@ -347,7 +358,7 @@ impl History {
                 continue;
             };
             // The newest letter from each sender is enough, since its turns include all before.
-            let is_newest = from.kind() != "match" && senders.insert(from);
+            let is_newest = !crate::game::may_end(from) && senders.insert(from);
             let has_cause = !is_newest || turns_of(from).any(|id| id == *cause);
             ensure!(has_cause, OnceInOrder, "a backup has {actor}'s {id:?} without {cause:?}");
         }

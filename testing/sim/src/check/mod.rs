@@ -24,6 +24,8 @@ use rewinds::Excuses;
 pub enum Promise {
     /// One node at a time runs an actor's turns, at a higher generation than the one before.
     OneOwner,
+    /// The actors of a group are in one shard.
+    Groups,
     /// A turn that anyone has seen a sign of stays part of its actor's history.
     NothingLost,
     /// Each message runs or arrives once, and in its sender's order.

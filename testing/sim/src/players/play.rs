@@ -32,7 +32,7 @@ fn large_size(rng: &mut Rng, plan: &Plan) -> u32 {
 fn flawed_deed(rng: &mut Rng, plan: &Plan) -> Deed {
     let flaws = [Deed::Panic, Deed::Refuse, Deed::Bug, Deed::OnlyIn(1), Deed::OnlyIn(2)];
     let flaw = rng.choice(flaws).expect("there are flaws").into();
-    let other = rng.u32(..plan.actors);
+    let other = rng.u32(plan.numbers());
     match rng.u8(..7) {
         0 => Deed::Tell(other, flaw),
         1 => Deed::Ask(other, flaw),
@@ -47,7 +47,7 @@ fn flawed_deed(rng: &mut Rng, plan: &Plan) -> Deed {
 
 /// The handler that hangs, reached by any sort of input.
 fn hanging_deed(rng: &mut Rng, plan: &Plan) -> Deed {
-    let (hang, other) = (Deed::Hang.into(), rng.u32(..plan.actors));
+    let (hang, other) = (Deed::Hang.into(), rng.u32(plan.numbers()));
     match rng.u8(..8) {
         0 => Deed::Later(Occasion::Result, hang),
         1 => Deed::Later(Occasion::AnswerOf(other), hang),
@@ -58,16 +58,18 @@ fn hanging_deed(rng: &mut Rng, plan: &Plan) -> Deed {
 }
 
 fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
-    let actors = plan.actors;
     let next = |rng: &mut Rng| Box::new(deed(rng, plan, depth + 1));
     match rng.u8(..if depth < WITHOUT_LETTERS { 100 } else { 60 }) {
         0 if plan.heavy => Deed::bulk(),
-        1 if plan.heavy && rng.u8(..4) == 0 => Deed::Flood(rng.u32(..actors)),
+        1 if plan.heavy && rng.u8(..4) == 0 => Deed::Flood(rng.u32(plan.numbers())),
         2 if plan.heavy => Deed::Resize(large_size(rng, plan)),
         // Several large payloads are then on their way to a log at once.
         3 if plan.heavy && rng.bool() => {
             let mut resize = || {
-                Box::new(Deed::Tell(rng.u32(..actors), Deed::Resize(large_size(rng, plan)).into()))
+                Box::new(Deed::Tell(
+                    rng.u32(plan.numbers()),
+                    Deed::Resize(large_size(rng, plan)).into(),
+                ))
             };
             Deed::Both(resize(), resize())
         }
@@ -89,11 +91,11 @@ fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
         57 => Deed::Both(Deed::Effect.into(), Deed::End.into()),
         58 => Deed::Refuse,
         59 => Deed::Panic,
-        60..78 => Deed::Tell(rng.u32(..actors), next(rng)),
-        78..92 => Deed::Ask(rng.u32(..actors), next(rng)),
+        60..78 => Deed::Tell(rng.u32(plan.numbers()), next(rng)),
+        78..92 => Deed::Ask(rng.u32(plan.numbers()), next(rng)),
         _ => {
-            let first = Deed::Tell(rng.u32(..actors), next(rng));
-            Deed::Both(Box::new(first), Box::new(Deed::Ask(rng.u32(..actors), next(rng))))
+            let first = Deed::Tell(rng.u32(plan.numbers()), next(rng));
+            Deed::Both(Box::new(first), Box::new(Deed::Ask(rng.u32(plan.numbers()), next(rng))))
         }
     }
 }
@@ -107,12 +109,11 @@ impl World {
         let think = self.rng.u64(..2 * self.plan.think);
         self.agenda.after(think, Happening::Play(number));
         self.close_idle_plain_client(number)?;
-        let actors = self.plan.actors;
         let open = self.players.all[number].channels.iter();
         let usable = open.filter(|(_, open)| !open.leaving && open.waiting.len() < MOST_WAITING);
         let usable: Vec<Channel> = usable.map(|(channel, _)| *channel).collect();
         if usable.len() < self.rng.usize(1..=3) && self.players.all[number].channels.len() < 8 {
-            let (actor, subscribe) = (address(self.rng.u32(..actors)), self.rng.bool());
+            let (actor, subscribe) = (address(self.rng.u32(self.plan.numbers())), self.rng.bool());
             let channel = self.join(number, actor, subscribe);
             if self.plan.watches && self.rng.u8(..4) > 0 {
                 self.watch_view(number, channel);

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use decant_core::api::directory::{
-    DirectoryEvent, Entry, Outcome, Position, QUARANTINE, Txn, TxnId, Update,
+    DirectoryEvent, Entry, Outcome, Position, QUARANTINE, SHARD, Txn, TxnId, Update,
 };
 use decant_core::driver::Event;
-use decant_core::ids::NodeId;
+use decant_core::ids::{self, NodeId};
 use rustc_hash::FxHashSet;
 
 use super::{Happening, Host, World};
@@ -177,6 +177,7 @@ impl World {
                 self.note_deposed_nodes();
             }
             self.check_builds()?;
+            self.check_groups(&txn)?;
             if !txn.write.is_empty() {
                 self.directory.changes.push(txn.write);
                 (0..self.machines.len()).for_each(|host| self.stir_watch(host));
@@ -192,6 +193,17 @@ impl World {
         self.ambush(self.hosts[&node], None)?;
         let heard = self.reaches_directory(self.hosts[&node]) && !self.is_flaky();
         self.answer(node, id, if heard { outcome } else { Outcome::Unknown });
+        Ok(())
+    }
+
+    /// No shard that a node has cut begins within a group, so each group has one owner.
+    fn check_groups(&self, txn: &Txn) -> Verdict {
+        let written = txn.write.iter().filter(|(key, value)| {
+            value.is_some() && !txn.expect.is_empty() && txn.expect.iter().all(|it| it.0 != *key)
+        });
+        for first in written.filter_map(|(key, _)| key.strip_prefix(SHARD)?.parse().ok()) {
+            ensure!(ids::Range::group(first).first == first, Groups, "a shard begins at {first}");
+        }
         Ok(())
     }
 

@@ -185,6 +185,12 @@ impl World {
             kinds: [(CHANGED_KIND.into(), rooms), ("match".into(), 1)]
                 .into_iter()
                 .skip(usize::from(self.plan.adds_rooms && !upgraded))
+                .chain(
+                    ["/room", "/match"]
+                        .map(|it| (it.into(), 1))
+                        .into_iter()
+                        .filter(|_| self.plan.has_groups),
+                )
                 .collect(),
             versions,
             created_only_by: Default::default(),

@@ -326,7 +326,7 @@ impl Actors {
             && let Some(shard) = shards.get(id).filter(|shard| shard.takes_turns())
         {
             let mut outputs = self.credit.call_back(cx, slot);
-            log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
+            shard.send(cx, log, slot.last_batch, &mut outputs);
         }
     }
 }

@@ -1,0 +1,72 @@
+//! Actors that live beside another, as clients, calls and the command see them.
+
+use anyhow::Result;
+use decant::Actor;
+use decant_core::version::NO_GROUPS_YET;
+use decant_e2e::tables::{Bet, Seat, Table};
+use decant_harness::{check, cluster::Plan, eventually, stage::Stage};
+use serde_json::json;
+
+use crate::calls::post;
+use crate::command::{Exits, decant, has};
+
+#[test]
+fn a_group_stays_together_and_its_addresses_work_everywhere() -> Result<()> {
+    let stage = &Stage::start(Plan { arguments: vec!["tables".into()], ..crate::plan(4) })?;
+    let table = Table::at("eu/7");
+    let seat = Seat::beside(&table, "ada");
+    let ada = stage.player("ada", &seat)?;
+    assert_eq!(ada.ask(Bet(1))?, 1);
+    stage.player("eve", &Table::at(8))?.ask(Bet(1))?;
+
+    let bob = &stage.token("bob", &["/seat/bob/*"], false);
+    assert_eq!(post(stage, bob, "%2Fseat/bob/table/eu/7/bet", "", "2")?, (200, json!(3)));
+    assert_eq!(post(stage, bob, "/seat/ada/table/eu/7/bet", "", "2")?.0, 403);
+    has(&decant(stage, "actor call /seat/cy/table/eu/7 bet 4").exits_with(0)?, "7")?;
+
+    let export = decant(stage, "export --kind /seat").exits_with(0)?;
+    let line = export.lines().find(|it| it.contains("/seat/bob/")).unwrap_or_default();
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, line.replace("/bob/", "/di/"))?;
+    decant(stage, "import").arg(file.path()).exits_with(0)?;
+
+    stage.displace(&seat)?;
+    assert_eq!(ada.ask(Bet(8))?, 15);
+    stage.crash_owner(&table)?;
+    assert_eq!(ada.ask(Bet(16))?, 31);
+
+    let admin = |line| {
+        let mut command = decant(stage, line);
+        command.env("DECANT_ADMIN", stage.admin_address(&stage.running()[0]).to_string());
+        command.exits_with(0)
+    };
+    eventually(|| {
+        let node = format!(" on {} ", stage.location(&table)?.node);
+        let list = admin("actor list --beside table/eu/7")?;
+        let lines = Vec::from_iter(list.lines().filter(|it| it.contains("table/")));
+        check!(lines.len() == 5 && lines.iter().all(|it| it.contains(&node)), "{list}")
+    })?;
+    has(&admin("where /seat/di/table/eu/7")?, " beside table/eu/7")
+}
+
+#[test]
+fn groups_wait_for_the_end_of_the_upgrade() -> Result<()> {
+    let stage = &Stage::start(crate::plan(3).with(&["hold_version=true"]))?;
+    // The release before can't read such an address, in a message between nodes or in a log.
+    let seat = Seat::beside(&Table::at(7), "ada");
+    let refusal = stage.player("ada", &seat).err().map(|why| format!("{why:#}"));
+    has(&refusal.unwrap_or_default(), NO_GROUPS_YET)?;
+    let shop = &stage.token("shop", &["*"], true);
+    assert_eq!(post(stage, shop, "/seat/ada/table/7/bet", "", "2")?.0, 400);
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(
+        &file,
+        json!({ "actor": seat.address(), "version": 1, "state": {} }).to_string(),
+    )?;
+    has(&decant(stage, "import").arg(file.path()).exits_with(5)?, NO_GROUPS_YET)?;
+
+    stage.kill("n3")?;
+    stage.set_own_settings("n3", &["hold_version=false"])?;
+    stage.restart_with("n3", env!("CARGO_BIN_EXE_scenario-node"), &["tables"])?;
+    eventually(|| has(&stage.log("n3"), "has a game with groups"))
+}

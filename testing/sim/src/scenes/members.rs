@@ -1,0 +1,137 @@
+//! Actors that live beside an anchor: they move with it, and their letters wait for no commit.
+
+use decant_core::api::directory::{SHARD, Txn};
+use decant_core::ids::{ActorId, Range};
+
+use super::stage::tell_with;
+use crate::Plan;
+use crate::agenda::SECOND;
+use crate::check::{Input, Verdict, ensure};
+use crate::game::{Deed, GROUPED, RealTime, address};
+use crate::world::World;
+
+const ANCHOR: u32 = GROUPED;
+const MEMBER: u32 = GROUPED + 1;
+const STRANGER: u32 = GROUPED + 4;
+
+fn plan(plan: &mut Plan) {
+    (plan.has_groups, plan.actors) = (true, 8);
+}
+
+impl World {
+    fn letters_run_by(&self, actor: u32) -> usize {
+        let is_letter = |it: &Input| matches!(it, Input::Letter { .. } | Input::Answer { .. });
+        self.history().count_turns(|it| it.actor == address(actor) && is_letter(&it.input))
+    }
+
+    fn id_of(&self, actor: u32) -> ActorId {
+        self.plan.config.fresh_address_key.id_of(&address(actor))
+    }
+
+    /// Each shard's first id and record.
+    fn shards(&self) -> impl Iterator<Item = (ActorId, &String)> {
+        let keys = self.directory.keys.iter();
+        keys.filter_map(|(key, value)| Some((key.strip_prefix(SHARD)?.parse().ok()?, value)))
+    }
+
+    /// Gives the anchor a shard of its id alone while no node runs, as version 19 may have left it.
+    fn cut_around_the_anchor(&mut self) -> Verdict {
+        self.running().into_iter().try_for_each(|host| self.power_off(host))?;
+        let id = self.id_of(ANCHOR);
+        let (_, text) = self.shards().filter(|it| it.0 <= id).last().expect("it has a shard");
+        let mut record: serde_json::Value = serde_json::from_str(text).expect("it is JSON");
+        let whole: Range = serde_json::from_value(record["range"].take()).expect("it is a range");
+        let range = |range: &Range| serde_json::to_string(range).expect("it is plain data");
+        let (old, parts) = (range(&whole), whole.around(Range::only(id)));
+        let entry =
+            |it: &Range| (format!("{SHARD}{}", it.first), Some(text.replace(&old, &range(it))));
+        self.land(None, Txn { expect: Vec::new(), write: parts.iter().map(entry).collect() })?;
+        self.history().has_cut_groups = true;
+        (0..self.machines.len()).for_each(|host| self.start(host));
+        self.wait_until("the cluster doesn't come back", Self::unrest)
+    }
+}
+
+/// The judge sees to it that the crash leaves no turn without its cause.
+#[test]
+fn letters_within_a_group_run_before_the_commit_and_nothing_leaves() {
+    for real_time in [0, u16::MAX].map(RealTime) {
+        let adjust = |it: &mut Plan| {
+            plan(it);
+            it.real_time = real_time;
+        };
+        tell_with(adjust, |world| {
+            [ANCHOR, STRANGER].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+            let [seat, listener, _] = [MEMBER, ANCHOR, STRANGER].map(|it| world.sit_at(1, it));
+            let (seat, listener) = (seat?, listener?);
+            world.run_for(SECOND)?;
+            let heard = |world: &World| [seat, listener].map(|it| world.log_of(it).heard.len());
+            let before = heard(world);
+
+            world.mute(1, SECOND);
+            let ask = Deed::Ask(ANCHOR, Deed::Broadcast.into());
+            world.send_from(
+                seat,
+                Deed::Both(ask.into(), Deed::Tell(STRANGER, Deed::Nothing.into()).into()),
+            )?;
+            world.run_for(SECOND / 20)?;
+            world.send_from(listener, Deed::Push)?;
+            world.run_for(SECOND / 20)?;
+            let ran = [ANCHOR, MEMBER, STRANGER].map(|it| world.letters_run_by(it));
+            ensure!(ran == [1, 1, 0], Groups, "without a commit, these letters ran: {ran:?}");
+            ensure!(heard(world) == before, NothingLost, "a client has heard of unsaved turns");
+            world.power_off(1)
+        });
+    }
+}
+
+#[test]
+fn a_move_of_a_member_takes_its_group_along_and_nobody_else() {
+    tell_with(plan, |world| {
+        let seat = world.sit(MEMBER)?;
+        world.put_to_bed(MEMBER + 2)?;
+        world.place(STRANGER, 0)?;
+        for to in [0, 1, 2] {
+            world.send_from(
+                seat,
+                Deed::Ask(ANCHOR, Deed::Tell(MEMBER, Deed::Nothing.into()).into()),
+            )?;
+            world.place(MEMBER, to)?;
+            for actor in ANCHOR..=STRANGER {
+                let due = if actor == STRANGER { 0 } else { to };
+                ensure!(world.owner(actor)? == due, Groups, "{} isn't on n{due}", address(actor));
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_group_that_the_release_before_has_cut_is_put_together() {
+    tell_with(
+        |plan| plan.actors = 8,
+        |world| {
+            world.sit(ANCHOR)?;
+            world.cut_around_the_anchor()?;
+            for (actor, host) in [(MEMBER, 1), (MEMBER + 1, 2), (MEMBER + 2, 3), (ANCHOR, 4)] {
+                world.place(actor, host)?;
+            }
+            let seat = world.sit(MEMBER)?;
+            world.ask(seat, Deed::Ask(ANCHOR, Deed::Nothing.into()))?;
+            world.until("the anchor's answer", |world| world.letters_run_by(MEMBER) > 0)?;
+
+            world.plan.has_groups = true;
+            for host in world.running() {
+                world.send_from(seat, Deed::Ask(ANCHOR, Deed::Nothing.into()))?;
+                world.restart_by_a_drain(host)?;
+            }
+            let group = Range::group(world.id_of(ANCHOR));
+            world.wait_until("the group stays cut", |world| {
+                let mut cuts = world.shards().map(|it| it.0);
+                Ok(cuts
+                    .find(|it| *it != group.first && group.contains(*it))
+                    .map(|it| it.to_string()))
+            })
+        },
+    );
+}
