@@ -60,6 +60,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A closed session could miss the last broadcast of a key](last-keyed-broadcast.md)
 - [A cluster that didn't know the time was called settled](a-cluster-without-the-time-was-settled.md)
 - [A cluster's own build couldn't restore a backup that was taken beside a canary](a-canary-raised-a-backups-version.md)
+- [A connection got no news if an earlier dial of its session had just ended](a-second-dial-got-no-news.md)
 - [A connection without a hello made a short drain late](a-stranger-made-a-short-drain-late.md)
 - [A coordinator with an old view called a recovered log lost](a-stale-coordinator-called-a-log-lost.md)
 - [A copy of a data folder took the bookmark of its running original, and was later trusted](a-copy-took-its-originals-bookmark.md)

@@ -102,14 +102,22 @@ impl Rig {
         self.all[id.partition()].1.push(Event::Client(id, event));
     }
 
-    /// The subject resumes one channel, as soon as its partition is served.
-    fn resume(&mut self, id: ConnectionId, subject: &str) {
+    fn greet(&mut self, id: ConnectionId, subject: &str) {
         let (grant, session) = (Grant::unrestricted(subject.into()), Some("phone".into()));
         let (has_pass, window, clock, speaks_json) = Default::default();
         self.post(
             id,
             ClientEvent::Opened { grant, has_pass, session, epoch: 2, window, clock, speaks_json },
         );
+    }
+
+    /// The subject resumes one channel, as soon as its partition is served.
+    fn resume(&mut self, id: ConnectionId, subject: &str) {
+        self.greet(id, subject);
+        self.resume_greeted(id);
+    }
+
+    fn resume_greeted(&mut self, id: ConnectionId) {
         let (actor, binding) = ("room/1".parse().unwrap(), Binding(1));
         let resume = ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 0, received: 0 };
         self.post(id, ClientEvent::Frame(resume));
@@ -177,6 +185,22 @@ fn a_session_is_forgotten_only_once_its_partition_has_nothing_of_it() {
     };
     assert_eq!(known_after(Duration::ZERO), 3, "its actor has yet to hear of its end");
     assert_eq!(known_after(Config::default().session_timeout), 2);
+}
+
+/// A node that was paused finds the hello of a dial that its client has given up, and that of the next.
+#[test]
+fn a_connection_gets_its_news_though_an_earlier_one_ended_before_its_resume() {
+    let mut rig = Rig::new(Config::default());
+    [id(1, 0), id(1, 1)].into_iter().for_each(|id| rig.greet(id, "ann"));
+    rig.post(id(1, 0), ClientEvent::Closed);
+    (0..=TICKS_TO_REVIEW_SESSIONS).for_each(|_| rig.tick());
+    rig.resume_greeted(id(1, 1));
+    rig.serve_all();
+    let push = Delivery::Push(Message { name: "m".into(), body: Default::default() });
+    rig.dispatch(&["ann"], News::Deliver(push));
+    rig.serve_all();
+    let frames = &rig.frames[&id(1, 1)];
+    assert!(matches!(frames.last(), Some(DoorFrame::Deliver { .. })), "{frames:?}");
 }
 
 #[test]
