@@ -105,7 +105,9 @@ impl Credit {
         let is_of_use = !line.is_some_and(|it| it.awaits_one_before(message));
         // What waits for the object store may stay for long, and would keep large mail from the rest.
         let is_next = is_called || (held == 0 && is_of_use && slot.image.is_loaded());
-        let admits = held + message.weight <= self.room(cx)
+        // Small mail takes several times its weight, and the mailbox would turn a longer list away.
+        let is_list_short = size_of_val(slot.mail.envelopes()) <= tuning.mailbox_bytes;
+        let admits = (is_list_short && held + message.weight <= self.room(cx))
             || (is_next && self.pools.mail.may_be_overdrawn(mail_pool_bytes(cx)));
         if admits {
             account.lines.iter_mut().for_each(|it| it[backlog].let_in(message));
