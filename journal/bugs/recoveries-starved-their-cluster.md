@@ -29,6 +29,9 @@ The first stories cut etcd off at the first offer, and showed nothing, since eve
 **The tests.** `recoveries_that_all_targets_decline_add_little_work` has 160 offers in ten seconds, and had 5,200. `nor_do_those_of_nodes_that_start_one_by_one_beside_a_slow_directory` has about 190, and had 1,400.
 Both check every message afterwards. `a_dead_node_is_recovered_though_its_next_run_loses_the_directory` guards against the first failure above, and passes without the fix.
 
+**A later change.** The second story's count had a long tail, and some draws passed its limit of 800. In those, four or five coordinators offered one dead node's shards side by side, each for its ten seconds.
+One that has been replaced now ends once its targets have failed it for a second. Over the same 40 seeds, the worst count fell from 740 to 417, and the median from 241 to 197.
+
 **On real nodes,** 60 with 30,000 actors on two shared cores recovered in 26 s with 3,100 offers, and without the fix in 72 s with 56,000. That is one run each, on a busy machine. The 120 nodes weren't run again.
 
 **Was data lost?** Both of those runs exported every actor afterwards. The tester's own data is gone, and its checker took an actor that gave no answer for an empty one.
