@@ -60,11 +60,12 @@ impl Release {
         cluster.restart_with(node, &self.node, &[GAME])
     }
 
-    /// The plan's program for forwarders is a link.
+    /// The plan's program for forwarders is a link. It must never be missing, since the last forwarder may have yet to follow it.
     fn start_forwarder(&self, cluster: &Cluster) -> Result<String> {
         let link = cluster.plan().decant.as_ref().context("there is no link")?;
-        _ = fs::remove_file(link);
-        symlink(&self.decant, link)?;
+        let draft = link.with_extension("draft");
+        symlink(&self.decant, &draft)?;
+        fs::rename(draft, link)?;
         cluster.add_forwarder(&[self.setting])
     }
 
