@@ -24,6 +24,12 @@ On a single machine the node's write also pays for delivering the packet and its
 **What it costs.** A heartbeat may be 1 s late before its client dials a spare connection, where a pong could be 1.5 s late. A listener whose way *to* the node is broken behind a proxy notices that after up to 26 s, and not 3.5.
 A client that waits for an answer notices it as early as before, because it ignores heartbeats.
 
+That delay was weighed again, and stays. Noticing never made such a client leave: its probe has the node write a `pong`, and that arrives. The node ends the connection 60 s after the probe, and 7d97cce5's pages promise
+no more. So a listener that sends nothing loses its connection after up to 86 s in place of 64, and gets all its deliveries meanwhile. Noticing after 3.5 s would take a packet from the client every 2.5 s, which is all that heartbeats save.
+Counting the 60 s from the client's last byte would cost nothing, but would close a listener whose way has been broken for only 40 s.
+
+Three quarters of the simulator's seeds send heartbeats.
+
 ## Options
 
 | option | verdict |

@@ -39,6 +39,8 @@ pub struct Plan {
     pub seats: [u8; 2],
     /// Whether players watch the views of most actors that they join.
     pub watches: bool,
+    /// Whether nodes send the heartbeats that libraries ask for.
+    pub sends_heartbeats: bool,
     /// Each process draws how many partitions it has, up to this.
     pub partitions: usize,
     /// How late a partition, or the thread of the doors, is at times.
@@ -163,6 +165,7 @@ impl Plan {
         plan.has_groups =
             plan.old_builds_percent.is_none() && Rng::with_seed(seed ^ 0x6772_6f75).u8(..5) < 2;
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
+        plan.sends_heartbeats = Rng::with_seed(seed ^ 0x6265_6174).u8(..4) > 0;
         let lags = [0, MILLISECOND, 5 * MILLISECOND, 30 * MILLISECOND];
         let lags = if plan.is_prompt(true) { &lags[..2] } else { &lags };
         plan.thread_lag = pick(&mut Rng::with_seed(seed ^ 0x6c65_6e64), lags);
@@ -220,6 +223,7 @@ impl Plan {
             partitions: 4,
             thread_lag: 0,
             is_short_of_memory: false,
+            sends_heartbeats: false,
             link_pool_bytes: None,
             think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,
             latency: pick(rng, &[50, 300, 1_000, 4_000]),

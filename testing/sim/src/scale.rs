@@ -28,6 +28,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     let plan = Plan {
         has_groups: false,
         is_short_of_memory: false,
+        sends_heartbeats: false,
         seed: 0,
         nodes,
         zones: 3,

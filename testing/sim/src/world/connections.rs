@@ -58,6 +58,8 @@ pub(super) struct Flow {
     down: Stream<DoorFrame>,
     /// How many frames nodes have written, which stands for the TLS nonce.
     pub(super) written: u64,
+    /// When the last frame set out for the player.
+    sent_at: Micros,
     /// The last delivery of each channel. The client library would hide a repeat.
     delivered: BTreeMap<Channel, u64>,
     grants: Grants,
@@ -101,6 +103,14 @@ pub(super) struct Socket {
     paused: bool,
     /// Whether its node wants to know of silence. A player that doesn't read answers no ping.
     watched: bool,
+    /// The silence after which it gets a heartbeat, if it gets any.
+    heartbeats: Option<Micros>,
+}
+
+impl Socket {
+    fn new(flow: FlowId, host: Host, stage: Stage) -> Self {
+        Self { flow, host, stage, paused: false, watched: false, heartbeats: None }
+    }
 }
 
 fn id_of(index: usize, partition: usize) -> ConnectionId {
@@ -128,7 +138,7 @@ impl World {
 
     pub(super) fn add_socket(&mut self, flow: FlowId, host: Host, stage: Stage) -> ConnectionId {
         let id = id_of(self.sockets.len(), self.partition_for(host, self.flows[flow].lot));
-        self.sockets.push(Socket { flow, host, stage, paused: false, watched: false });
+        self.sockets.push(Socket::new(flow, host, stage));
         self.flows[flow].sockets.push(id);
         id
     }
@@ -178,6 +188,7 @@ impl World {
             up: Stream::new(),
             down: Stream::new(),
             written: 0,
+            sent_at: 0,
             delivered: BTreeMap::new(),
             grants: Grants::default(),
             hands_over: false,
@@ -309,10 +320,34 @@ impl World {
                         speaks_json: false,
                     }
                 }
+                Some(ping @ ClientFrame::Ping { heartbeat }) if self.plan.sends_heartbeats => {
+                    let interval = Micros::from(heartbeat) * MILLISECOND;
+                    if self.socket(id).heartbeats.replace(interval).is_none() {
+                        self.agenda.after(MILLISECOND, Happening::Heartbeat(id, 0));
+                    }
+                    ClientEvent::Frame(ping)
+                }
                 Some(frame) => ClientEvent::Frame(frame),
             };
             self.post(host, Event::Client(id, event));
         }
+    }
+
+    /// Sends a heartbeat if the socket has been silent for `silence`. A node that is short of time sends no more.
+    pub(super) fn beat(&mut self, id: ConnectionId, silence: Micros) {
+        let Socket { flow, host, stage, heartbeats, .. } = *self.socket(id);
+        let Flow { used, congested, sent_at, .. } = self.flows[flow];
+        let is_late = self.is_paused(host) || self.slowness_of(host).has_no_time;
+        let goes_on = stage == Stage::Live && used && !congested && !is_late;
+        let Some(interval) = heartbeats.filter(|it| goes_on && *it > 0) else {
+            self.socket(id).heartbeats = None;
+            return;
+        };
+        if sent_at + silence <= self.now() {
+            self.totals.count("heartbeats", 1);
+            self.send_down(flow, Some(DoorFrame::Heartbeat));
+        }
+        self.agenda.at(self.flows[flow].sent_at + interval, Happening::Heartbeat(id, interval));
     }
 
     /// Ends a socket, and tells its node.
@@ -336,7 +371,7 @@ impl World {
         } else if stage != Stage::Held {
             return Ok(());
         }
-        *self.socket(id) = Socket { flow, host, stage: Stage::Live, paused: false, watched: false };
+        *self.socket(id) = Socket::new(flow, host, Stage::Live);
         self.post(host, Event::Client(id, ClientEvent::Woken));
         self.agenda.after(0, Happening::Upstream(flow));
         Ok(())
@@ -413,7 +448,8 @@ impl World {
     }
 
     pub(super) fn send_down(&mut self, id: FlowId, frame: Option<DoorFrame>) {
-        let (delay, flow) = (self.delay(), &mut self.flows[id]);
+        let (delay, now, flow) = (self.delay(), self.now(), &mut self.flows[id]);
+        flow.sent_at = now;
         flow.down.push_back(frame);
         if flow.down.len() == 1 {
             self.agenda.after(delay, Happening::Downstream(id));

@@ -23,7 +23,7 @@ use decant_core::api::door::Ownership;
 use decant_core::api::objects::{ObjectRequest, RequestId};
 use decant_core::api::operator::Command;
 use decant_core::driver::{Event, Job};
-use decant_core::ids::{EffectId, NodeId};
+use decant_core::ids::{ConnectionId, EffectId, NodeId};
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -80,6 +80,7 @@ pub(crate) enum Happening {
     Forward,
     Upstream(FlowId),
     Downstream(FlowId),
+    Heartbeat(ConnectionId, Micros),
     Play(usize),
     PlayerTimeout(usize),
     PlayerReturns(usize),
@@ -254,6 +255,7 @@ impl World {
             Happening::Forward => self.forward()?,
             Happening::Upstream(flow) => self.upstream(flow)?,
             Happening::Downstream(flow) => self.downstream(flow)?,
+            Happening::Heartbeat(socket, silence) => self.beat(socket, silence),
             Happening::Play(player) => self.play(player)?,
             Happening::PlayerTimeout(player) => self.player_timeout(player)?,
             Happening::PlayerReturns(player) => self.player_returns(player)?,
