@@ -44,6 +44,12 @@ fn players_finish_once_the_node_whose_disk_had_failed_is_uncordoned() {
     });
 }
 
+/// The actor can't run when its visit is given up, so no later visit counts it anew.
+#[test]
+fn the_budget_counts_the_interims_of_a_visit_that_hung() {
+    keeps_every_promise(1, |_| Plan { sends_heartbeats: false, ..Plan::of(7_400_765) });
+}
+
 #[test]
 fn objects_are_blanked_beside_damaged_actors_while_shards_move_and_nodes_die() {
     let totals = keeps_every_promise(100, |seed| {
@@ -292,6 +298,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "early sleeps",
         "failed reads",
         "fetches",
+        "heartbeats",
         "hung jobs",
         "inputs left parked",
         "interims",

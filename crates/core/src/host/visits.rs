@@ -382,6 +382,8 @@ impl Host {
     fn restore(&mut self, id: ActorId) {
         drop(self.results.cancel(Range::only(id)));
         self.effects.give_up_on(id);
+        // Its interims are in its image.
+        self.actors.weigh(id);
         let slot = self.actors.enter(id, State::Ready);
         (slot.chores.resend, slot.chores.reattach) = (true, true);
         // The lost visit may have had that to do.
