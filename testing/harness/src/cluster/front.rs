@@ -179,7 +179,7 @@ impl Cluster {
 
     /// The front, as some unharmed node sees it.
     pub fn front(&self) -> Result<FrontStatus> {
-        self.overview()?.front.context("there is no front")
+        self.glance()?.front.context("there is no front")
     }
 
     /// Fails unless all forwarders that the cluster keeps have joined, and one has taken the address.

@@ -49,8 +49,15 @@ impl Cluster {
         self.ask_all(async |admin| admin.status().await).into_iter().flatten().collect()
     }
 
-    /// The cluster, as some unharmed node sees it.
+    /// The cluster, as some unharmed node sees it once it has caught up with the directory. So that is never
+    /// older than what another node has just said.
     pub fn overview(&self) -> Result<ClusterStatus> {
+        let admin = self.any_admin()?;
+        Ok(self.wait(async move { admin.current_cluster().await })?)
+    }
+
+    /// The same from a view that may be behind. It costs the directory nothing, so measurements use it.
+    pub fn glance(&self) -> Result<ClusterStatus> {
         let admin = self.any_admin()?;
         Ok(self.wait(async move { admin.cluster().await })?)
     }
@@ -105,7 +112,7 @@ impl Cluster {
     }
 
     fn is_settled(&self) -> Result<()> {
-        let overview = self.overview()?;
+        let overview = self.glance()?;
         ensure!(overview.settled, "it says: {overview:?}");
         let statuses = self.statuses();
         for node in self.unharmed() {

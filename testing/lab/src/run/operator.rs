@@ -81,7 +81,7 @@ impl Operator for Cluster {
     }
 
     fn overview(&self) -> Result<ClusterStatus> {
-        self.overview()
+        self.glance()
     }
 
     fn locate(&self, actors: &[Address]) -> Result<Vec<Location>> {
