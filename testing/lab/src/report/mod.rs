@@ -138,11 +138,13 @@ fn cluster_report(
     Outcome { census, population, history, .. }: &Outcome,
     setting: &Setting,
 ) -> ClusterReport {
+    let clients = population.workload.clients.iter().map(|block| u64::from(block.count)).sum();
     ClusterReport {
         nodes: census.nodes,
         start_s: history.start.map(|took| took.as_secs_f64()),
         actors: census.actors,
-        streams: census.streams,
+        // A client's spare connection is no further stream.
+        streams: census.streams.min(clients),
         directory: setting.plan.directory,
         storage: if setting.stores_in_memory { "memory" } else { "disk" },
         snapshots: setting.plan.store,

@@ -131,6 +131,11 @@ fn small_with(more: &str) -> Workload {
     Workload::parse(&format!("{SMALL}{more}")).unwrap()
 }
 
+/// Meddling begins two seconds in, and on a slow machine takes as long again. The run must outlast it.
+fn long_enough_to_meddle() -> Workload {
+    Workload::parse(&SMALL.replace("duration_s = 3", "duration_s = 8")).unwrap()
+}
+
 fn fresh_folder(name: &str) -> PathBuf {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
     let _ = fs::remove_dir_all(&folder);
@@ -259,7 +264,7 @@ fn meddled_with(
 #[test]
 fn a_run_on_a_stuck_cluster_is_cut_short_with_a_verdict_and_the_status() {
     let options = Options { patience: Duration::from_secs(10), ..options(NetworkKind::Best) };
-    let report = meddled_with(small_with(""), &options, |cluster| {
+    let report = meddled_with(long_enough_to_meddle(), &options, |cluster| {
         ["n1", "n2", "n3"].into_iter().for_each(|node| cluster.pause(node).unwrap());
     });
     assert!(!report.passed && report.cut_short, "{report}");
@@ -284,7 +289,7 @@ fn nodes_that_cannot_start_fail_the_run_with_a_report() {
 
 #[test]
 fn a_node_that_restarts_with_no_fault_to_explain_it_is_a_false_death() {
-    let report = meddled_with(small_with(""), &options(NetworkKind::Best), |cluster| {
+    let report = meddled_with(long_enough_to_meddle(), &options(NetworkKind::Best), |cluster| {
         cluster.kill("n2").and_then(|()| cluster.restart("n2")).unwrap();
     });
     assert_eq!(report.faults.false_deaths, 1, "{report}");
@@ -308,7 +313,7 @@ fn on_loopback_and_without_tls_a_drain_hands_clients_over() {
 
 #[test]
 fn a_node_that_is_switched_off_without_a_drain_shows_as_reconnects() {
-    let report = meddled_with(small_with(""), &options(NetworkKind::Best), |cluster| {
+    let report = meddled_with(long_enough_to_meddle(), &options(NetworkKind::Best), |cluster| {
         cluster.switch_off("n2", Disk::Empty).unwrap();
     });
     assert!(!report.passed && report.checks.errors[&Check::Reconnects] > 0, "{report}");
