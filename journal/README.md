@@ -50,6 +50,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
 - [Seats](seats.md): clients on their actors' own nodes, and shards that follow doors.
 - [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce. *Partly superseded.*
+- [Pools](pools.md): why each awake group of a pool is a shard of its own, and no id changes.
 - [Planning](planning.md): foundings and large drains without a leader, and the elected planner that gained nothing.
 - [Sick nodes](sick-nodes.md): naming, sparing and emptying a slow node, and the one placer that it took.
 - [Releases](releases.md): who may take whose actors, refusing a rollback, and canaries. *Partly superseded.*

@@ -40,6 +40,10 @@ nodes:
   nodeSelector: {}
   tolerations: []
 
+# More nodes for each pool that the game's kinds prefer. A pool needs `replicas`, and takes from `nodes` whatever
+# else it doesn't name, as in: big: { replicas: 3, cores: 16, memory: 32Gi, nodeSelector: { size: big } }
+pools: {}
+
 autoscaling:
   # The most nodes. 0 turns autoscaling off.
   maxReplicas: 0

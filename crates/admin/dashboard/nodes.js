@@ -60,6 +60,7 @@ function card(node, load) {
   return [
     split(element("b", "", node.name), standing(node)),
     bar(load),
+    ...(node.identity?.pool ? [split(faint("pool"), element("span", "", node.identity.pool))] : []),
     figure("turns a second", node.turnRate),
     figure("actors", node.status?.actors),
     figure("connections", node.status?.connections),
@@ -82,6 +83,8 @@ function drawDetails() {
     ["Moves", status?.moves.length > 0 && `${status.moves.length} under way`],
     ["Log kept by", node.replicas?.join(", ")],
     ["Zone", identity.zone],
+    ["Pool", identity.pool],
+    ["Groups outside their pools", Object.entries(status?.outside_pools ?? {}).map(([pool, groups]) => `${count(groups)} of ${pool}`).join(", ")],
     ["Game version", String(identity.game_version)],
     ["Admin address", identity.admin_address],
     ["Drain blocked", status?.drain?.blocked],

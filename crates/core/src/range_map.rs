@@ -20,6 +20,10 @@ impl<V: Copy> RangeMap<V> {
         range.contains(actor).then_some((range, value))
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Range, V)> {
         self.0.values().copied()
     }

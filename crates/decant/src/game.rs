@@ -52,7 +52,8 @@ impl Game {
     /// # Panics
     ///
     /// If its [`KIND`](Actor::KIND) is taken, empty, has a slash after its start or begins with `decant.`, if two of its messages share a
-    /// name, or if its [`VERSION`](Actor::VERSION) is above the game's.
+    /// name, if its [`VERSION`](Actor::VERSION) is above the game's, or if its [`POOL`](Actor::POOL) has a name that no node
+    /// could have, or is that of a kind of members.
     #[track_caller]
     pub fn actor<A: Actor>(mut self) -> Self {
         // The node's own check doesn't see a flag that only the game's crate is compiled with.
@@ -65,6 +66,14 @@ impl Game {
             A::VERSION <= self.version,
             "the state of a {kind} is at version {}, so raise the version in `Game::new`",
             A::VERSION
+        );
+        assert!(
+            A::POOL.is_none_or(decant_core::api::config::is_plain_name),
+            "the pool of a {kind} must be named with 1 to 63 letters, digits, `-`, `_` and `.`"
+        );
+        assert!(
+            A::POOL.is_none() || word == kind,
+            "a {kind} runs in its anchor's pool, and can't name one"
         );
         let inbox = Inbox::<A>::of_kind(Kinds::default());
         inbox.list_types(&mut self.listed);
@@ -252,6 +261,13 @@ impl protocol::Game for Kinds {
             Create::ByAnything => None,
         });
         each.collect()
+    }
+
+    fn pools(&self) -> BTreeMap<String, String> {
+        self.0
+            .iter()
+            .filter_map(|(name, kind)| Some((name.to_string(), kind.pool()?.into())))
+            .collect()
     }
 
     fn import_timer(

@@ -32,6 +32,7 @@ pub(crate) trait Kind: Send + Sync {
     fn has_seats(&self) -> bool;
     fn view_kind(&self) -> Option<ViewKind>;
     fn creation(&self) -> Create;
+    fn pool(&self) -> Option<&'static str>;
     fn is_created_by(&self, call: Call<'_>) -> bool;
     fn takes_back(&self, name: &str) -> bool;
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure>;
@@ -69,6 +70,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn creation(&self) -> Create {
         A::CREATE
+    }
+
+    fn pool(&self) -> Option<&'static str> {
+        A::POOL
     }
 
     fn is_created_by(&self, call: Call<'_>) -> bool {

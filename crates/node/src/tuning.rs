@@ -84,8 +84,6 @@ pub(crate) mod settings {
 
     /// A longer notice would leave too little of a drain's 90 s for the handovers.
     pub(crate) const LONGEST_NOTICE_MS: u64 = 60_000;
-    /// A name is no longer than a label in DNS.
-    pub(crate) const MAX_NAME_BYTES: usize = 63;
     /// A smaller number was meant as megabytes or kilobytes. No node runs in so little.
     pub(crate) const LEAST_MEMORY_BYTES: u64 = 32 << 20;
     /// A log that stops at fewer bytes runs hardly any turn between two checkpoints.

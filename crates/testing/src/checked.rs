@@ -55,6 +55,10 @@ impl Game for CheckedGame {
         self.game.created_only_by()
     }
 
+    fn pools(&self) -> std::collections::BTreeMap<String, String> {
+        self.game.pools()
+    }
+
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
         self.instance(address, None, || self.game.create(address))
     }

@@ -9,7 +9,7 @@ use decant_core::api::actors::{ActorContents, ActorName, ListRequest};
 use decant_core::api::client::{Check, ClientAction, ClientEvent};
 use decant_core::api::config::{Config, Identity};
 use decant_core::api::listing::ListKind;
-use decant_core::api::operator::{Command, NodeStatus, Notice, Refusal, Reply, Ticket};
+use decant_core::api::operator::{Command, Location, NodeStatus, Notice, Refusal, Reply, Ticket};
 use decant_core::driver::{Action, Event};
 use decant_core::ids::{ActorId, ConnectionId, DiskId, NodeId};
 use decant_core::time::{Instant, WallTime};
@@ -272,10 +272,10 @@ impl Driver {
     }
 
     /// What `decant where` would name.
-    pub(crate) fn url_of(&mut self, actor: &Address) -> Option<String> {
+    pub(crate) fn locate(&mut self, actor: &Address) -> Option<Location> {
         let reply = self.command(self.node.id, Command::Where(vec![actor.clone()]));
         let Ok(Reply::Locations(mut all)) = reply else { panic!("{actor} is nowhere: {reply:?}") };
-        all.pop()?.url
+        all.pop()
     }
 
     /// What `decant actor show` would find.
@@ -397,6 +397,8 @@ fn identity(id: NodeId, app: &App) -> Identity {
         versions: decant_core::version::Versions::OWN,
         kinds: app.schema.kinds(),
         created_only_by: app.game.created_only_by(),
+        pool: None,
+        pools: app.game.pools(),
         cores: config().workers,
         hosts: config().tuning.hosts.count,
         canary_millionths: None,

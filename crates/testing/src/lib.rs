@@ -295,7 +295,12 @@ impl World {
 
     /// What [`Context::url_of`](decant::Context::url_of) says of an actor. It is another after [`move_to`](Self::move_to).
     pub fn url_of<A>(&self, actor: &Ref<A>) -> Option<String> {
-        self.driver.borrow_mut().url_of(actor.address())
+        self.driver.borrow_mut().locate(actor.address())?.url
+    }
+
+    /// The [pool](Actor::POOL) in which a cluster would run the actor. The world has one node, which runs all.
+    pub fn pool<A>(&self, actor: &Ref<A>) -> Option<String> {
+        self.driver.borrow_mut().locate(actor.address())?.pool
     }
 
     /// Lets the test go on when the node warns of something, so that it can see what becomes of

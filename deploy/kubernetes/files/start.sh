@@ -8,12 +8,13 @@ case $POD_IP in *:*) host="[$POD_IP]" ;; *) host=$POD_IP ;; esac
   echo "peers.listen = \"$host:7400\""
   if [ "$role" = node ]; then
     [ -z "$ZONE" ] || echo "zone = \"$ZONE\""
+    [ -z "${NODE_POOL:-}" ] || echo "pool = \"$NODE_POOL\""
     echo "clients.listen = \"$host:7443\""
     echo "admin.listen = \"$host:7480\""
   else
     echo "health.listen = \"$host:7480\""
   fi
-  cat "/etc/decant/start/$role.toml"
+  cat "/etc/decant/start/$role${NODE_POOL:+-$NODE_POOL}.toml"
 } >/run/decant/config.toml
 
 if [ "$role" = node ]; then set -- game; else set -- decant forward; fi

@@ -31,9 +31,12 @@ front.public_name = {{ toJson $.Values.publicName }}
 {{- end }}{{ end }}
 {{- end }}
 
+{{/* It takes the root, and the values of the nodes or of a pool. */}}
 {{- define "decant.nodeSettings" -}}
+{{- $nodes := merge (deepCopy (last .)) (first .).Values.nodes -}}
+{{- with first . -}}
 {{ include "decant.commonSettings" . }}
-cores = {{ int .Values.nodes.cores }}
+cores = {{ int $nodes.cores }}
 data_dir = "/var/lib/decant/node"
 snapshots.url = {{ toJson .Values.snapshots.url }}
 {{- if not .Values.front.address }}
@@ -41,7 +44,8 @@ balancer.url = {{ printf "wss://%s/" .Values.publicName | toJson }}
 # The readiness probe must fail, and the load balancer must notice that, within this time.
 balancer.notice_ms = 25000
 {{- end }}
-{{ .Values.nodes.settings }}
+{{ $nodes.settings }}
+{{- end }}
 {{- end }}
 
 {{- define "decant.forwarderSettings" -}}

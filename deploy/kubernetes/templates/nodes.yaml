@@ -21,25 +21,28 @@ spec:
     - { name: admin, port: 7480 }
 ---
 {{ include "decant.budget" (list $name (int $nodes.batch)) }}
+{{- range $pool, $own := merge (dict "" $nodes) .Values.pools }}
+{{- $nodes := merge (deepCopy $own) $nodes }}
+{{- with $ }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: { name: {{ $name }} }
+metadata: { name: {{ $name }}{{ with $pool }}-pool-{{ . }}{{ end }} }
 spec:
   serviceName: {{ $name }}
-  replicas: {{ int $replicas }}
+  replicas: {{ int (ternary $replicas $own.replicas (empty $pool)) }}
   # No node is ready until three run, so they can't start one after the other.
   podManagementPolicy: Parallel
   minReadySeconds: 10
   updateStrategy:
     type: RollingUpdate
     rollingUpdate: { maxUnavailable: {{ int $nodes.batch }} }
-  selector: { matchLabels: { app: {{ $name }} } }
+  selector: { matchLabels: { app: {{ $name }}{{ with $pool }}, pool: {{ quote . }}{{ end }} } }
   template:
     metadata:
-      labels: { app: {{ $name }} }
+      labels: { app: {{ $name }}{{ with $pool }}, pool: {{ quote . }}{{ end }} }
       annotations:
-        checksum/settings: {{ include "decant.nodeSettings" . | sha256sum }}
+        checksum/settings: {{ include "decant.nodeSettings" (list . $own) | sha256sum }}
     spec:
       serviceAccountName: {{ $name }}
       terminationGracePeriodSeconds: {{ add $nodes.stopWithinSeconds 30 }}
@@ -57,6 +60,9 @@ spec:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
+            {{- with $pool }}
+            - { name: NODE_POOL, value: {{ quote . }} }
+            {{- end }}
             # This makes `kubectl exec POD -- decant status` work.
             - { name: DECANT_ADMIN, value: "$(POD_NAME):7480" }
             {{- with $nodes.env }}{{ toYaml . | nindent 12 }}{{ end }}
@@ -90,3 +96,5 @@ spec:
         {{- include "decant.volumes" . | nindent 8 }}
         {{- with $nodes.volumes }}{{ toYaml . | nindent 8 }}{{ end }}
   {{- include "decant.claim" $nodes | nindent 2 }}
+{{- end }}
+{{- end }}

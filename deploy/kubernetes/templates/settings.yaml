@@ -12,6 +12,9 @@
 {{- if and .autoscaling.maxReplicas (lt (int .autoscaling.maxReplicas) (int .nodes.replicas)) }}
 {{- fail "autoscaling.maxReplicas must be 0, or at least nodes.replicas" }}
 {{- end }}
+{{- if and .autoscaling.maxReplicas .pools }}
+{{- fail "autoscaling.maxReplicas must be 0 with pools, since the autoscaler would count their pods as its own" }}
+{{- end }}
 {{- if eq (empty .etcd.image) (empty .etcd.endpoints) }}
 {{- fail "give either etcd.image, to have the chart run etcd, or etcd.endpoints" }}
 {{- end }}
@@ -26,7 +29,11 @@ data:
   start.sh: |
     {{- .Files.Get "files/start.sh" | nindent 4 }}
   node.toml: |
-    {{- include "decant.nodeSettings" . | nindent 4 }}
+    {{- include "decant.nodeSettings" (list . .Values.nodes) | nindent 4 }}
+  {{- range $pool, $nodes := .Values.pools }}
+  node-{{ $pool }}.toml: |
+    {{- include "decant.nodeSettings" (list $ $nodes) | nindent 4 }}
+  {{- end }}
   {{- if .Values.front.address }}
   forwarder.toml: |
     {{- include "decant.forwarderSettings" . | nindent 4 }}

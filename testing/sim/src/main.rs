@@ -27,6 +27,9 @@ enum Command {
         /// Skip the seeds that have no lasting fault.
         #[arg(long)]
         lasting: bool,
+        /// Skip the seeds that have no pools.
+        #[arg(long)]
+        pools: bool,
     },
     /// Runs one seed, and prints what happens.
     Replay {
@@ -49,11 +52,13 @@ enum Command {
 
 fn main() -> ExitCode {
     let (totals, failures) = match Command::parse() {
-        Command::Sweep { count, from, threads, failures, real_time, lasting } => {
+        Command::Sweep { count, from, threads, failures, real_time, lasting, pools } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             let is_wanted = |seed: &u64| {
                 let plan = Plan::of(*seed);
-                (!real_time || plan.real_time.0 != 0) && (!lasting || !plan.lasting().is_empty())
+                (!real_time || plan.real_time.0 != 0)
+                    && (!lasting || !plan.lasting().is_empty())
+                    && (!pools || plan.pools.exist())
             };
             sweep(
                 (from..from + count).filter(is_wanted),

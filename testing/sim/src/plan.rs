@@ -13,6 +13,7 @@ use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::faults::Fault;
 use crate::forwarders;
 use crate::game::{GROUPED, RealTime};
+use crate::pools::Pools;
 
 /// The shape of one run. Times are in microseconds.
 #[derive(Debug, Clone)]
@@ -25,6 +26,8 @@ pub struct Plan {
     pub zones: usize,
     /// The machines from this one on are in a further zone.
     pub late_zone_from: usize,
+    /// The pools that they are in, and that kinds prefer.
+    pub pools: Pools,
     /// The settings of every node.
     pub config: Config,
     /// How many clients play.
@@ -195,6 +198,10 @@ impl Plan {
             let longest_stall = Duration::from_micros(pick(rng, &[0, 500, 5000]));
             plan.config.tuning.hosts = Hosts { count: rng.usize(1..=4), longest_stall };
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x6e6f_6465);
+        if rng.u8(..4) == 0 {
+            plan.pools = Pools::draw(rng);
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.
@@ -213,6 +220,7 @@ impl Plan {
             nodes: pick(rng, &[3, 4, 4, 5, 5, 6, 7]),
             zones: pick(rng, &[0, 0, 2, 3]),
             late_zone_from: usize::MAX,
+            pools: Pools::default(),
             config: config(rng),
             players: rng.usize(2..=6),
             actors: rng.u32(2..=12),

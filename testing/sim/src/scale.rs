@@ -32,6 +32,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         seed: 0,
         nodes,
         zones: 3,
+        pools: Default::default(),
         late_zone_from: usize::MAX,
         config: Config {
             doors: DoorPool { doors, tls: true, ..DoorPool::default() },

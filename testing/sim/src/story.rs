@@ -53,6 +53,7 @@ impl World {
             self.lose_all_memory()?;
         }
         self.hear_from_every_actor()?;
+        self.check_pools()?;
         self.take_stock_of_parked()?;
         self.check_for_false_alarms()?;
         self.judge(true)?;

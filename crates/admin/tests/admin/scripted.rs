@@ -66,6 +66,8 @@ impl World {
             node: node.into(),
             generation: Generation(1),
             url: None,
+            pool: None,
+            is_in_pool: false,
         };
         match command {
             Command::Ordered(_, command) => self.obey(me, *command),

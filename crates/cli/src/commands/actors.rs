@@ -26,10 +26,12 @@ impl Where {
     }
 }
 
-fn line(Location { actor, node, generation, url }: &Location) -> String {
+fn line(Location { actor, node, generation, url, pool, is_in_pool }: &Location) -> String {
+    let side = if *is_in_pool { "in" } else { "outside" };
+    let pool = pool.as_ref().map(|pool| format!("\t{side} its pool {pool}")).unwrap_or_default();
     let beside = if actor.is_member() { format!("\tbeside {}", actor.group()) } else { "".into() };
     let url = url.as_ref().map(|url| format!("\tthrough {url}")).unwrap_or_default();
-    format!("{actor}\ton {node}\tat generation {generation}{beside}{url}")
+    format!("{actor}\ton {node}\tat generation {generation}{beside}{pool}{url}")
 }
 
 #[derive(Args)]

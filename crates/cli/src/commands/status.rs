@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use decant_admin::{Fleet, Problem, Report};
 use decant_core::api::front::FrontStatus;
 use decant_core::api::operator::{
-    DrainStatus, Health, MemberStatus, NodeStatus, Standing, UpgradeStatus,
+    DrainStatus, Health, MemberStatus, NodeStatus, PoolStatus, Standing, UpgradeStatus,
 };
 use decant_core::{ids::BuildId, version::Version};
 use indicatif::HumanBytes;
@@ -36,8 +36,17 @@ struct Summary {
     settled: bool,
     upgrade: UpgradeStatus,
     builds: Vec<Build>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pools: BTreeMap<String, Pool>,
     problems: Vec<Problem>,
     warnings: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Pool {
+    #[serde(flatten)]
+    status: PoolStatus,
+    groups_outside: u64,
 }
 
 #[derive(Serialize)]
@@ -63,6 +72,10 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
     // A move may be listed at both of its ends.
     let moves: HashSet<_> = statuses(&fleet).flat_map(|node| &node.moves).map(|it| it.id).collect();
     let drain = |node: &NodeStatus| Some((node.name.clone(), node.drain.clone()?));
+    let pool = |(name, status): (String, PoolStatus)| {
+        let groups_outside = statuses(&fleet).filter_map(|it| it.outside_pools.get(&name)).sum();
+        (name, Pool { status, groups_outside })
+    };
     let summary = Summary {
         nodes: Standings {
             active: standing(Standing::Active),
@@ -83,6 +96,7 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         settled: fleet.cluster.settled,
         upgrade: fleet.cluster.upgrade.clone(),
         builds: builds(&fleet),
+        pools: fleet.cluster.pools.clone().into_iter().map(pool).collect(),
         problems: fleet.problems.clone(),
         warnings: fleet.warnings.clone(),
     };
@@ -174,6 +188,14 @@ fn describe(summary: &Summary) -> String {
             "build\t{build} on {nodes} of the nodes: game {game_version}, Decant {decant_version}"
         )
     }));
+    lines.extend(summary.pools.iter().map(|(name, Pool { status, groups_outside })| {
+        let (kinds, nodes, groups) =
+            (status.kinds.join(", "), status.nodes, count(status.groups as u64));
+        format!(
+            "pool\t{name} for {kinds}: {nodes} nodes with {groups} groups, and {} outside",
+            count(*groups_outside)
+        )
+    }));
     lines.extend(summary.front.as_ref().map(describe_front));
     let parked = summary.parked_inputs;
     lines.extend((parked > 0).then(|| format!("parked inputs\t{}", count(parked))));
@@ -209,7 +231,7 @@ pub(crate) async fn nodes(cluster: &Cluster, output: Output) -> Result<(), Failu
     rows.sort_by_key(|row| (row.report.name.len(), &row.report.name));
     output.result(&rows, || {
         let head =
-            "NAME\tSTANDING\tZONE\tVERSION\tSHARE\tACTORS\tSTATE\tCONNECTIONS\tBACKLOG\tDOORS\tADMIN";
+            "NAME\tSTANDING\tZONE\tPOOL\tVERSION\tSHARE\tACTORS\tSTATE\tCONNECTIONS\tBACKLOG\tDOORS\tADMIN";
         [head.into()].into_iter().chain(rows.iter().map(line)).collect::<Vec<_>>().join("\n")
     });
     Ok(())
@@ -225,10 +247,11 @@ fn line(Row { member, report, doors }: &Row<'_>) -> String {
         Health::Sick | Health::Emptying => format!("{:?}, sick", member.standing),
     };
     format!(
-        "{}\t{}\t{}\t{}\t{:.1}%\t{load}\t{}\t{}",
+        "{}\t{}\t{}\t{}\t{}\t{:.1}%\t{load}\t{}\t{}",
         report.name,
         standing.to_lowercase(),
         member.identity.zone.as_deref().unwrap_or("-"),
+        member.identity.pool.as_deref().unwrap_or("-"),
         member.identity.game_version,
         member.share * 100.0,
         doors.len(),

@@ -177,6 +177,7 @@ impl Node {
             trust: Default::default(),
             closures: Default::default(),
             newer_nodes: Default::default(),
+            pools: Default::default(),
             dead: Default::default(),
             knows_newer_release: Default::default(),
         };

@@ -10,7 +10,7 @@ use super::door::{DoorList, DoorPool};
 use super::front::Layout;
 use super::tuning::Tuning;
 use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
-use super::tuning::limits::MAX_RUNTIME_BYTES;
+use super::tuning::limits::{MAX_NAME_BYTES, MAX_RUNTIME_BYTES};
 use super::tuning::memory::BUDGET_PARTS;
 use crate::api::tuning::log::{PIECE_BYTES, UNCOMMITTED_BYTES};
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
@@ -49,6 +49,12 @@ pub struct Identity {
     /// The kinds that only some messages create, with the names of those.
     #[serde(default)]
     pub created_only_by: BTreeMap<String, Vec<String>>,
+    /// The pool that the node is in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
+    /// The kinds that prefer a pool, with its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub pools: BTreeMap<String, String>,
     /// [`Config::workers`]. Nodes own actors in proportion to it.
     #[serde(default)]
     pub cores: usize,
@@ -66,6 +72,12 @@ pub struct Identity {
     /// Those of its settings that concern the others.
     #[serde(default)]
     pub terms: Terms,
+}
+
+/// Whether a node, a cluster or a pool can have this name. Such names end up in keys of the directory and in URLs.
+pub fn is_plain_name(name: &str) -> bool {
+    let is_plain = |it: u8| it.is_ascii_alphanumeric() || b"-_.".contains(&it);
+    (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_plain)
 }
 
 /// A version of the game, and its kinds of actor with the versions of their states.
@@ -171,6 +183,8 @@ impl Identity {
             versions: Versions::OWN,
             kinds: BTreeMap::new(),
             created_only_by: BTreeMap::new(),
+            pool: None,
+            pools: BTreeMap::new(),
             cores: 2,
             hosts: 1,
             canary_millionths: None,

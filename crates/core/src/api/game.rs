@@ -65,6 +65,11 @@ pub trait Game {
         Default::default()
     }
 
+    /// See [`Identity::pools`](super::config::Identity::pools).
+    fn pools(&self) -> std::collections::BTreeMap<String, String> {
+        Default::default()
+    }
+
     /// Whether the actor's kind shows its turns before they are saved.
     fn is_real_time(&self, _address: &Address) -> bool {
         false

@@ -2,6 +2,7 @@
 //!
 //! A status may come from another release of Decant, so each of its keys may be absent.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use decant_wire::Address;
@@ -237,6 +238,12 @@ pub struct Location {
     /// Where its clients should connect, if the game has seats.
     #[serde(default)]
     pub url: Option<String>,
+    /// The pool that the actor prefers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
+    /// Whether its owner is in that pool.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_pool: bool,
 }
 
 /// What a dead node's actors may have lost by [`Command::Salvage`].
@@ -326,6 +333,19 @@ pub struct ClusterStatus {
     pub front: Option<super::front::FrontStatus>,
     /// Its version, and how far an upgrade of Decant has come.
     pub upgrade: UpgradeStatus,
+    /// The pools that kinds prefer, by their names.
+    pub pools: BTreeMap<String, PoolStatus>,
+}
+
+/// One pool in [`ClusterStatus`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolStatus {
+    /// The kinds that prefer it.
+    pub kinds: Vec<String>,
+    /// How many active nodes it has.
+    pub nodes: usize,
+    /// How many groups its nodes have in shards of their own. A lone actor counts as a group.
+    pub groups: usize,
 }
 
 /// See [`ClusterStatus::upgrade`].
@@ -410,6 +430,8 @@ pub struct NodeStatus {
     /// How many more have ended, or never began, and keep their counters until no resend can come.
     #[serde(default)]
     pub tombstones: u64,
+    /// By the name of a pool that it isn't in, how many awake groups here have long preferred that.
+    pub outside_pools: BTreeMap<String, u64>,
     /// The size of the images of those that are awake.
     pub state_bytes: u64,
     /// How much of its budget of memory is used.

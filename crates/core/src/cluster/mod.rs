@@ -9,6 +9,7 @@ pub(crate) mod front_record;
 pub(crate) mod lookups;
 mod members;
 pub(crate) mod paths;
+pub(crate) mod pools;
 pub(crate) mod records;
 pub(crate) mod routes;
 pub(crate) mod seating;

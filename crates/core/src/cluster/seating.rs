@@ -61,7 +61,8 @@ impl Seating {
             |it: &Identity| it.has_seats && it.takes_doors && it.terms.doors == me.terms.doors;
         let are_enough =
             cores().min().unwrap_or(0) * doors.len() >= LEAST_CELLS * cores().sum::<usize>();
-        if !(config.rebalance && are_enough && view.active().map(Member::identity).all(agrees)) {
+        let follows_shares = config.rebalance && !view.pools.are_used();
+        if !(follows_shares && are_enough && view.active().map(Member::identity).all(agrees)) {
             doors.clear();
         }
         Self {

@@ -2,7 +2,8 @@
 //!
 //! Hashing spreads ordinary actors evenly over the ids, so a node's share stands for their load,
 //! and every node can read all shares off the directory without asking anyone. A *canary* is given
-//! a fixed share, and a sick node keeps what it has. The *regular* nodes divide the rest in proportion to their cores.
+//! a fixed share, a node that is dedicated to a pool has none, and a sick node keeps what it has. The *regular*
+//! nodes divide the rest in proportion to their cores.
 
 use super::members::Totals;
 use super::view::{Member, View};
@@ -13,7 +14,7 @@ use crate::ids::Range;
 
 /// The share of a shard that is cut for moving.
 pub(crate) fn move_unit(view: &View) -> f64 {
-    1.0 / view.totals.active.max(1) as f64 / PARTS
+    1.0 / (view.totals.active - view.pools.dedicated).max(1) as f64 / PARTS
 }
 
 /// What an average host should own, unless each node has only one.
@@ -35,13 +36,17 @@ pub(crate) fn cut(view: &View, range: Range) -> Vec<Range> {
     range.parts(move_unit(view).min(grain(view)))
 }
 
-/// The active nodes that are neither canaries nor sick.
+/// The active nodes that are well, and have no [`fixed`] share.
 pub(crate) fn regular(view: &View) -> impl Iterator<Item = &Identity> {
-    view.active().filter(|it| is_regular(it)).map(Member::identity)
+    view.active().filter(|it| is_regular(view, it)).map(Member::identity)
 }
 
-pub(crate) fn is_regular(member: &Member) -> bool {
-    member.is_well() && !member.is_canary
+pub(crate) fn is_regular(view: &View, member: &Member) -> bool {
+    member.is_well() && !member.is_canary && !view.pools.is_dedicated(member.id())
+}
+
+pub(crate) fn fixed(view: &View, node: &Identity) -> Option<f64> {
+    node.canary_share().or(view.pools.is_dedicated(node.id).then_some(0.0))
 }
 
 pub(crate) struct Shares<'a> {
@@ -53,7 +58,7 @@ impl<'a> Shares<'a> {
     pub(crate) fn of(view: &'a View) -> Self {
         let (mut taken, mut cores) = (0.0, 0.0);
         for member in view.active() {
-            match is_regular(member) {
+            match is_regular(view, member) {
                 true => cores += weight(member.cores as usize),
                 false => taken += view.holding(member.id()).share,
             }
@@ -63,7 +68,7 @@ impl<'a> Shares<'a> {
 
     /// Each regular node with its [surplus](Self::surplus). This reads no member's record.
     pub(crate) fn surpluses(&self) -> impl Iterator<Item = (&'a Identity, f64)> {
-        self.view.active().filter(|it| is_regular(it)).map(|it| {
+        self.view.active().filter(|it| is_regular(self.view, it)).map(|it| {
             let due = self.per_core * weight(it.cores as usize);
             (it.identity(), self.view.holding(it.id()).share - due)
         })
@@ -71,7 +76,7 @@ impl<'a> Shares<'a> {
 
     /// What the node should own.
     pub(crate) fn due(&self, node: &Identity) -> f64 {
-        node.canary_share().unwrap_or(self.per_core * weight(node.cores))
+        fixed(self.view, node).unwrap_or(self.per_core * weight(node.cores))
     }
 
     /// What it owns beyond that. Below zero, it lacks that much.

@@ -14,6 +14,7 @@ use super::door_record::DoorRecord;
 use super::front_record::FrontRecord;
 pub(crate) use super::members::Member;
 use super::members::{Members, Totals};
+use super::pools::Pools;
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
 
@@ -33,6 +34,8 @@ pub(crate) struct Holding {
     pub(crate) owned: usize,
     /// Records that name it as the source.
     pub(crate) lent: usize,
+    /// Those that it owns, and that are of one group each.
+    pub(crate) groups: usize,
     /// The part of all ids that it owns.
     pub(crate) share: f64,
 }
@@ -68,6 +71,7 @@ pub(crate) struct View {
     standings: FxHashMap<NodeId, StandingRecord>,
     members: Members,
     pub(crate) totals: Totals,
+    pub(crate) pools: Pools,
     /// For each node's name, the writers that have a replica there.
     writers: FxHashMap<String, BTreeSet<NodeId>>,
     shards: BTreeMap<ActorId, ShardRecord>,
@@ -102,7 +106,7 @@ impl View {
 
     pub(crate) fn apply(&mut self, entries: impl IntoIterator<Item = Entry>) -> Changes {
         self.updates += 1;
-        let mut changes = Changes::default();
+        let (mut changes, version) = (Changes::default(), self.version());
         let (mut touched, mut rewritten) = (BTreeSet::new(), BTreeSet::new());
         for (key, value) in entries {
             if let Some(first) = key.strip_prefix(records::SHARD) {
@@ -164,6 +168,9 @@ impl View {
             self.refresh_member(id, record, &mut changes);
         }
         self.totals = self.members.totals();
+        if changes.members || version != self.version() {
+            self.pools = Pools::of(self.members.all(), self.version());
+        }
         changes
     }
 
@@ -258,6 +265,8 @@ impl View {
     fn count(&mut self, shard: &ShardRecord, sign: isize) {
         let owner = self.holdings.entry(shard.owner).or_default();
         owner.owned = owner.owned.saturating_add_signed(sign);
+        owner.groups =
+            owner.groups.saturating_add_signed(sign * isize::from(shard.range.is_one_group()));
         owner.share += shard.range.share() * sign as f64;
         if let Some(source) = shard.source {
             let source = self.holdings.entry(source).or_default();
@@ -406,6 +415,10 @@ impl View {
 
     pub(crate) fn shards(&self) -> impl Iterator<Item = &ShardRecord> {
         self.shards.values()
+    }
+
+    pub(crate) fn shard_count(&self) -> usize {
+        self.shards.len()
     }
 
     pub(crate) fn door(&self, door: DoorId) -> Option<DoorRecord> {

@@ -82,7 +82,7 @@ impl Host {
         let awake = self.actors.ids(range).take(few + 1).count();
         let actors = awake.max(self.storage.catalog().count(range)) as u64;
         let measure = Measure { load: self.load_in(range), has_awake_actors: awake > 0, actors };
-        log.report(HostReport::Measured(range, measure));
+        log.report(HostReport::Measured(range, measure, self.census.wishes.within(range)));
     }
 
     pub(super) fn shards(&self) -> impl Iterator<Item = &Shard> {

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use decant_wire::Address;
 
-use super::HeadCount;
 use super::actors::StoppedActors;
 use super::ranking::Ranking;
+use super::{HeadCount, Wish};
 use crate::api::operator::{MemoryStatus, MoveStatus, Parked, Ticket};
 use crate::api::tuning::usage::HOTTEST;
 use crate::checkpoints::{Cut, Unstored};
@@ -26,7 +26,7 @@ pub(crate) enum HostReport {
     Reopened(ShardRecord),
     /// No move, split or merge will change this record any more.
     Idle(ShardRecord),
-    Measured(Range, Measure),
+    Measured(Range, Measure, Vec<Wish>),
     /// The load that the last sweep has found, and the actors that are worth a move of their own.
     Swept(Load, Vec<(ActorId, Load)>),
     /// How that load is spread, for whoever may have to recover the node.

@@ -143,6 +143,7 @@ impl Hosts {
         self.hear(cx, log);
         self.checkpoints.forget_retired(cx, log, self.shards.values().all(Shard::is_idle));
         self.renounced.retain(|_, it| it.is_needed(cx));
+        self.shorten_departed(cx);
     }
 
     /// The effect may have started at another host than the one that has its actor now.
@@ -202,7 +203,9 @@ impl Hosts {
             HostReport::Opened(record, hold) => self.note_opened(cx, record, (host, hold)),
             HostReport::Reopened(record) => self.shard_mut(record.range).reopen(cx, record),
             HostReport::Idle(record) => self.note_idle(record),
-            HostReport::Measured(range, measure) => self.note_measure(range, measure),
+            HostReport::Measured(range, measure, wishes) => {
+                self.note_measure(range, measure, wishes)
+            }
             HostReport::Swept(load, heavy) => (reported.swept, reported.heavy) = (load, heavy),
             HostReport::Loads(loads) => {
                 reported.loads = loads;
@@ -271,7 +274,7 @@ impl Hosts {
         &self.setup
     }
 
-    /// Changes the key, the trust, the bars or the seats that later visits run under.
+    /// Changes the key, the trust, the bars, the seats or the pools that later visits run under.
     pub(crate) fn change_setup(&mut self, cx: &mut Context, change: impl FnOnce(&mut Setup)) {
         change(Arc::make_mut(&mut self.setup));
         self.order(cx, HostOrder::Setup(self.setup.clone()));

@@ -194,6 +194,7 @@ impl Partition {
             HostOrder::Setup(new) => host.change_setup(|it| {
                 (it.key, it.trust, it.barred) = (new.key, new.trust.clone(), new.barred.clone());
                 it.seating = new.seating.clone();
+                it.pools = new.pools.clone();
             }),
             HostOrder::Quarantine(actor, quarantine) => host.set_quarantine(&actor, quarantine),
             HostOrder::Closures(all) => host.set_closures(all),

@@ -7,13 +7,12 @@ use super::{HostOrder, Hosts};
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::handoff::Plan;
-use crate::host::{Ended, Measure, Stopped};
+use crate::host::{Ended, Measure, Stopped, Wish};
 use crate::ids::{ActorId, Generation, HostNumber, MoveId, NodeId, Range};
 use crate::load::Load;
 use crate::log::ChunkNumber;
 use crate::time::Instant;
 
-#[derive(Clone, Copy)]
 pub(crate) struct Shard {
     record: ShardRecord,
     /// It never changes its host, and is merged only with shards of the same.
@@ -22,6 +21,7 @@ pub(crate) struct Shard {
     hold: ChunkNumber,
     changed_at: Instant,
     pub(crate) measure: Measure,
+    pub(crate) wishes: Vec<Wish>,
     stage: Stage,
 }
 
@@ -46,7 +46,8 @@ impl Shard {
         (host, hold): (HostNumber, ChunkNumber),
         stage: Stage,
     ) -> Self {
-        Self { record, host, hold, changed_at: cx.now.instant, measure: Measure::default(), stage }
+        let (measure, wishes) = Default::default();
+        Self { record, host, hold, changed_at: cx.now.instant, measure, wishes, stage }
     }
 
     pub(crate) fn record(&self) -> ShardRecord {
@@ -129,11 +130,11 @@ impl Hosts {
         std::mem::take(&mut self.has_reshaped)
     }
 
-    pub(super) fn note_measure(&mut self, range: Range, measure: Measure) {
+    pub(super) fn note_measure(&mut self, range: Range, measure: Measure, wishes: Vec<Wish>) {
         // The host may have yet to split or merge it.
         if let Some(shard) = self.shards.get_mut(&range.last).filter(|it| it.record.range == range)
         {
-            shard.measure = measure;
+            (shard.measure, shard.wishes) = (measure, wishes);
         }
     }
 
@@ -261,6 +262,26 @@ impl Hosts {
                 && listed <= Some(record.generation.claimed())
         };
         self.shards().filter(counts).map(|shard| (shard.record.range, shard.record.generation))
+    }
+
+    /// Each group that has left would be remembered for ever. So neighbours are joined once one record covers them
+    /// at a generation that is as high, since a backup must then find all of that record anyway.
+    pub(super) fn shorten_departed(&mut self, cx: &Context) {
+        if self.departed.len() <= 3 * cx.view.shard_count() {
+            return;
+        }
+        let mut runs: Vec<(Range, Generation)> = Vec::new();
+        for (range, generation) in self.departed.iter() {
+            let covers = |(run, most): &&mut (Range, Generation)| {
+                let record = cx.view.shard(run.first).filter(|it| it.range.contains(range.last));
+                record.is_some_and(|it| it.generation >= generation.max(*most))
+            };
+            match runs.last_mut().filter(covers) {
+                Some((run, most)) => (run.last, *most) = (range.last, generation.max(*most)),
+                None => runs.push((range, generation)),
+            }
+        }
+        runs.into_iter().for_each(|(range, generation)| self.departed.insert(range, generation));
     }
 
     pub(crate) fn departed(&self) -> impl Iterator<Item = (Range, Generation)> {

@@ -78,6 +78,11 @@ impl Deadline {
         (!left.is_zero()).then(|| left.saturating_sub(reserve).max(left / 4))
     }
 
+    /// Whether so much of the time is left that a drain may still choose its targets by their pools.
+    pub(crate) fn has_leisure(&self, now: Instant) -> bool {
+        self.at.since(now) > self.within * 2 / 3
+    }
+
     /// Whether there is time to wait for a load balancer that takes this long to notice the drain.
     pub(crate) fn allows_notice(&self, tuning: &Tuning, notice: Duration) -> bool {
         self.sort == Sort::None || notice <= self.within * tuning.drains.notice_percent / 100

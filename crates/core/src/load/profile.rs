@@ -10,7 +10,7 @@ use crate::ids::{ActorId, Range};
 pub(crate) struct Profile {
     /// The groups that are hot or large, each by one of its actors.
     heavy: Vec<(ActorId, Load)>,
-    /// The load of all other actors, which is taken to be even within each range.
+    /// The load of all other actors, which is taken to be even within each range. They are in order.
     rest: Vec<(Range, Load)>,
 }
 
@@ -28,6 +28,7 @@ impl Profile {
             (range, profile.heavy_in(range).fold(load, |rest, (_, heavy)| rest - heavy))
         });
         profile.rest = rest.filter(|(_, load)| *load != Load::default()).collect();
+        profile.rest.sort_unstable_by_key(|(range, _)| *range);
         profile
     }
 
@@ -38,7 +39,8 @@ impl Profile {
 
     pub(crate) fn load_in(&self, range: Range) -> Load {
         let width = |range: Range| (range.last.0 - range.first.0) as f64 + 1.0;
-        let rest = self.rest.iter().filter(|(it, _)| it.overlaps(range)).map(|&(it, load)| {
+        let from = &self.rest[self.rest.partition_point(|(it, _)| it.last < range.first)..];
+        let rest = from.iter().take_while(|(it, _)| it.overlaps(range)).map(|&(it, load)| {
             let part = |all: u64| (all as f64 * (width(it.overlap(range)) / width(it))) as u64;
             Load { cpu: part(load.cpu), bytes: part(load.bytes) }
         });

@@ -84,6 +84,10 @@ impl Node {
             let key = cx.view.address_key();
             self.hosts.change_setup(cx, |setup| setup.key = key);
         }
+        if cx.view.pools.preferences != self.hosts.setup().pools {
+            let preferences = cx.view.pools.preferences.clone();
+            self.hosts.change_setup(cx, |setup| setup.pools = preferences);
+        }
         if !changes.died.is_empty() && !self.stop.as_ref().is_some_and(Stop::is_general) {
             self.recovery.review(cx, &self.liveness);
         }

@@ -8,20 +8,24 @@
 //! refused too, it says so in the directory, and the cluster counts as balanced without it. It goes on trying.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::heavy::HeavyActors;
-use super::{Choice, canary, cells, cut_groups, relieves};
+use super::{Choice, canary, cells, cut_groups, pools, relieves};
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
-use crate::api::tuning::placement::{LENIENCE, MOST_STRAYS, NOTHING, OVERSIZE, SHARE_TOLERANCE};
+use crate::api::tuning::actors::LONGEST_SWEEP;
+use crate::api::tuning::placement::{
+    GROUPS_AT_ONCE, LENIENCE, MOST_STRAYS, NOTHING, OVERSIZE, PARTS, SHARE_TOLERANCE,
+};
 use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
-use crate::cluster::view::View;
+use crate::cluster::view::{Member, View};
 use crate::context::Context;
 use crate::host::Ended;
 use crate::hosts::{Hosts, Shard};
-use crate::ids::{ActorId, NodeId, Range};
+use crate::ids::{ActorId, NodeId, NodeSet, Range};
 use crate::load::{Cargo, Load};
 use crate::peer::handoff::{Objection, Purpose};
 use crate::placer;
@@ -121,7 +125,10 @@ impl Balancer {
         {
             return merge(cx, hosts);
         }
-        if may_offer && let Some(choice) = canary::next(cx, hosts, &mut self.unwanted) {
+        if may_offer
+            && let Some(choice) =
+                pools::next(cx, hosts).or_else(|| canary::next(cx, hosts, &mut self.unwanted))
+        {
             return Some(choice);
         }
         if cx.seating.keeps_cells() && cells::any_is_astray(cx, hosts) {
@@ -138,7 +145,10 @@ impl Balancer {
             heavy.or_else(|| merge(cx, hosts)).or_else(|| return_stray(cx, hosts, may_offer));
         if choice.is_none() && canary::are_settled(&cx.view, |_| true) {
             (self.unwanted, self.unwanted_in_a_row) = (Vec::new(), 0);
-            self.next_look = cx.after(cx.config.tuning.placement.survey_every);
+            // A pool's node may be busy just for a moment.
+            if !cx.view.pools.are_used() {
+                self.next_look = cx.after(cx.config.tuning.placement.survey_every);
+            }
         }
         choice
     }
@@ -167,9 +177,14 @@ impl Balancer {
     }
 
     pub(super) fn note(&mut self, cx: &mut Context, ended: &Ended) {
+        let is_for_a_pool = cx.view.pools.are_used() && ended.range.is_one_group();
         match ended.result {
+            Ok(_) if is_for_a_pool => {
+                self.refusals = 0;
+                return cx.peers.note_taking(ended.target, Cargo::Shard, cx.now.instant);
+            }
             Ok(_) => return (self.refusals, self.unwanted_in_a_row) = (0, 0),
-            Err(Objection::Unfit(_) | Objection::Full) if !cx.is_cordoned() => {
+            Err(Objection::Unfit(_) | Objection::Full) if !cx.is_cordoned() && !is_for_a_pool => {
                 self.note_unwanted(cx, ended.range, ended.target)
             }
             Err(_) => {}
@@ -177,7 +192,7 @@ impl Balancer {
         self.refusals = cx.config.tuning.placement.most_backoffs.min(self.refusals + 1);
         let wait = (cx.config.tuning.placement.backoff * self.refusals).mul_f64(cx.random.f64());
         self.next_offer = cx.after(wait);
-        if ended.range.is_one_group() {
+        if ended.range.is_one_group() && !is_for_a_pool {
             let now = cx.now.instant;
             cx.peers.note_failure(ended.target, Cargo::HeavyActor, now);
         }
@@ -201,13 +216,16 @@ fn share_out(cx: &mut Context, hosts: &Hosts, unwanted: &mut Vec<Range>) -> Opti
         *surplus > mine + unit / 1000.0 && cx.me.can_relieve(node) && can_give(&cx.view, node)
     };
     let fuller = shares.surpluses().filter(is_fuller).take(units_lacking.ceil() as usize).count();
-    if !cx.view.member(cx.me.id).is_some_and(|it| it.takes_actors() && shares::is_regular(it))
+    if !cx
+        .view
+        .member(cx.me.id)
+        .is_some_and(|it| it.takes_actors() && shares::is_regular(&cx.view, it))
         || (mine <= SHARE_TOLERANCE * unit && fuller as f64 >= units_lacking)
     {
         return None;
     }
     let promised = hosts.promised(cx);
-    let target = placer::pick_by_share(cx, promised.iter().copied(), relieves(&cx.me))?;
+    let target = pick_regular(cx, &promised, relieves(&cx.me))?;
     let (shares, taker) = (Shares::of(&cx.view), cx.view.member(target).filter(|it| it.is_well())?);
     let theirs = placer::surplus_with(&shares, taker.identity(), &promised);
     if theirs >= 0.0 || mine - theirs <= SHARE_TOLERANCE * unit {
@@ -225,6 +243,17 @@ fn share_out(cx: &mut Context, hosts: &Hosts, unwanted: &mut Vec<Range>) -> Opti
     let whole = Some(of_a_host(taker.identity())).filter(|it| *it < wanted.min(spare) * LENIENCE);
     let share = shares::grain(&cx.view).max(whole.unwrap_or(0.0));
     give(hosts, unwanted, Piece { wanted, largest, count }.cut_to(share), target, purpose)
+}
+
+/// The emptiest node that `fits`, and is meant to own a share.
+pub(super) fn pick_regular(
+    cx: &mut Context,
+    promised: &[(NodeId, Range)],
+    fits: impl Fn(&Identity) -> bool,
+) -> Option<NodeId> {
+    let active = cx.view.active().map(Member::id);
+    let dedicated = NodeSet::from_iter(active.filter(|it| cx.view.pools.is_dedicated(*it)));
+    placer::pick_by_share(cx, promised, |it| fits(it) && !dedicated.contains(&it.id))
 }
 
 /// The shares of what a node is about to give away.
@@ -260,12 +289,13 @@ pub(super) fn give(
     purpose: Purpose,
 ) -> Option<Choice> {
     let Piece { wanted, largest, count } = piece;
-    if hosts.shards().all(|shard| unwanted.contains(&shard.record().range)) {
+    let shards = || hosts.shards().filter(|shard| !shard.record().range.is_one_group());
+    if shards().all(|shard| unwanted.contains(&shard.record().range)) {
         unwanted.clear();
     }
     let may_go = |shard: &&Shard| shard.is_idle() && !unwanted.contains(&shard.record().range);
-    let (fullest, _) = hosts.fullest(hosts.shards().filter(may_go));
-    let idle = || hosts.shards().filter(|it| may_go(it) && it.host == fullest).map(Shard::record);
+    let (fullest, _) = hosts.fullest(shards().filter(may_go));
+    let idle = || shards().filter(|it| may_go(it) && it.host == fullest).map(Shard::record);
     let by_share = |a: &ShardRecord, b: &ShardRecord| a.range.share().total_cmp(&b.range.share());
     let fitting = idle().filter(|shard| shard.range.share() <= largest).max_by(by_share);
     let larger = idle().filter(|shard| shard.range.share() > largest).min_by(by_share);
@@ -287,36 +317,51 @@ pub(super) fn give(
     }
 }
 
+/// Whether a shard may be merged or sent back. A group that prefers a pool stays by itself, and that takes a sweep to know.
 fn is_stale(cx: &Context, shard: &Shard) -> bool {
-    shard.is_idle() && cx.is_past(shard.changed_at() + cx.config.tuning.placement.merge_after)
+    let may_be_pooled = cx.view.pools.are_used() && shard.record().range.is_one_group();
+    let to_know = if may_be_pooled { 3 * LONGEST_SWEEP } else { Duration::ZERO };
+    shard.is_idle()
+        && (!may_be_pooled || shard.wishes.is_empty())
+        && cx.is_past(shard.changed_at() + cx.config.tuning.placement.merge_after.max(to_know))
 }
 
 fn merge(cx: &Context, hosts: &Hosts) -> Option<Choice> {
-    let stale = || hosts.shards().filter(|shard| is_stale(cx, shard));
-    let pairs = stale().zip(stale().skip(1)).filter(|(low, high)| low.host == high.host);
-    let mut pairs = pairs.map(|(low, high)| (low.record(), high.record()));
-    let (low, high) = pairs.find(|(low, high)| low.range.precedes(high.range))?;
-    Some(Choice::merge(low, high))
+    let stale = Vec::from_iter(hosts.shards().filter(|shard| is_stale(cx, shard)));
+    let mut runs = stale.chunk_by(|low, high| {
+        low.host == high.host && low.record().range.precedes(high.record().range)
+    });
+    let run = runs.find(|run| run.len() > 1)?.iter().take(GROUPS_AT_ONCE);
+    Some(Choice::merge(run.map(|shard| shard.record()).collect()))
 }
 
-/// Sends the shard of a lone actor back to its neighbour, to be merged there, if the actor has ended. One that lives
-/// may be here on purpose, so it goes only if it is light, and one of many.
+/// Sends a tiny shard to its neighbour, to be merged there, if its group has ended, or this node is dedicated to a pool.
+/// Any other may be here on purpose, so it goes only if it is light, and one of many. The ids between
+/// two groups of a pool make such shards too.
 fn return_stray(cx: &Context, hosts: &Hosts, may_offer: bool) -> Option<Choice> {
-    let lone = || hosts.shards().filter(|it| it.record().range.is_one_group());
-    let are_many = may_offer && lone().nth(MOST_STRAYS).is_some();
-    let has_no_cause = |shard: &Shard| {
+    let (tiny, takes) = (shares::move_unit(&cx.view) / PARTS, relieves(&cx.me));
+    let strays = || hosts.shards().filter(|it| it.record().range.share() < tiny);
+    let are_many = may_offer && strays().nth(MOST_STRAYS).is_some();
+    let stopped = BTreeSet::from_iter(hosts.stopped().map(|(actor, _)| actor));
+    let promised = hosts.promised(cx);
+    let is_due = |shard: &&Shard| {
         let (range, load) = (shard.record().range, shard.measure.load);
-        let is_stopped = hosts.stopped().any(|(actor, _)| range.contains(actor));
-        load.cpu < HOT && !load.is_large(Load::capacity(&cx.config)) && !is_stopped
+        let is_light = load.cpu < HOT && !load.is_large(Load::capacity(&cx.config));
+        let may_go = (are_many && is_light) || (may_offer && cx.view.pools.is_dedicated(cx.me.id));
+        (range.is_one_group() && shard.measure.actors == 0)
+            || (may_go && stopped.range(range.ids()).next().is_none())
     };
-    let strays = lone().filter(|it| it.measure.actors == 0 || (are_many && has_no_cause(it)));
-    strays.filter(|shard| is_stale(cx, shard)).find_map(|shard| {
+    strays().filter(is_due).filter(|shard| is_stale(cx, shard)).find_map(|shard| {
         let range = shard.record().range;
-        let neighbour =
-            cx.view.member(cx.view.shard(ActorId(range.first.0.checked_sub(1)?))?.owner)?;
-        let able = neighbour.takes_actors()
-            && neighbour.is_well()
-            && relieves(&cx.me)(neighbour.identity());
+        let before = cx.view.shard(ActorId(range.first.0.checked_sub(1)?))?;
+        let neighbour = cx.view.member(before.owner)?;
+        let able = (range.is_one_group() || !before.range.is_one_group())
+            && neighbour.takes_actors()
+            && shares::is_regular(&cx.view, neighbour)
+            // A shard that is declined must become stale anew.
+            && promised.iter().all(|(target, _)| *target != neighbour.id())
+            && !cx.peers.refuses(neighbour.id(), Cargo::Shard, cx.now.instant)
+            && takes(neighbour.identity());
         able.then(|| Choice::Move { range, target: neighbour.id(), purpose: Purpose::Required })
     })
 }

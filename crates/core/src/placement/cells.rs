@@ -24,7 +24,8 @@ pub(super) fn any_is_astray(cx: &Context, hosts: &Hosts) -> bool {
 /// Canaries and sick nodes keep the shares that they have.
 fn is_astray(cx: &Context, shard: ShardRecord) -> bool {
     let regular = |node| {
-        let member = cx.view.member(node).filter(|it| it.takes_actors() && shares::is_regular(it));
+        let member =
+            cx.view.member(node).filter(|it| it.takes_actors() && shares::is_regular(&cx.view, it));
         member.map(Member::identity)
     };
     let homes = cx.seating.homes(shard.range).into_iter().filter_map(|(_, home)| home);

@@ -20,7 +20,7 @@ pub(super) fn next(cx: &Context, hosts: &Hosts) -> Option<Choice> {
             Some(Choice::isolate(shard, range.first))
         } else if owner.id() == cx.me.id {
             let below = hosts.shard(ActorId(range.first.0 - 1)).filter(|it| it.is_idle())?;
-            (below.host == host).then(|| Choice::merge(below.record(), shard))
+            (below.host == host).then(|| Choice::merge(vec![below.record(), shard]))
         } else {
             let purpose = Purpose::Required;
             (owner.takes_actors() && relieves(&cx.me)(owner.identity())).then_some(Choice::Move {

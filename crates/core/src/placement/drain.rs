@@ -172,7 +172,7 @@ impl Drain {
     pub(crate) fn note_headway(&mut self, cx: &Context, remains: Remains, awaits_balancer: bool) {
         let is_emptying = self.is_granted();
         let Some(run) = &mut self.run else { return };
-        let Holding { share, owned, lent } = cx.view.holding(cx.me.id);
+        let Holding { share, owned, lent, .. } = cx.view.holding(cx.me.id);
         let replicas = replicas_kept(cx) - if is_emptying { own_segments(cx) } else { 0 };
         let writers = BTreeSet::from_iter(cx.view.writers_kept_by(&cx.me.name).map(Member::id));
         let reading = Reading {
@@ -427,10 +427,10 @@ impl Drain {
             return Some(Refusal::NoRoom(why_nobody_takes(cx)));
         }
         let my_share = cx.view.holding(cx.me.id).share;
-        if actors == 0 || my_share <= 0.0 {
+        if actors == 0 || my_share <= 0.0 || cx.view.pools.of_node(cx.me.id).is_some() {
             return None;
         }
-        // Ids are hashes, so the other shares are about as full as this one.
+        // Ids are hashes, so the other shares are about as full as this one. A pool's actors are in no share.
         let density = actors as f64 / my_share.max(shares::move_unit(&cx.view));
         let count = |node| cx.view.holding(node).share * density;
         let room: f64 = targets

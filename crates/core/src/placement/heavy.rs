@@ -6,6 +6,8 @@
 //! move evens things out, and the moves come to an end. A group counts as one actor.
 
 use super::{Choice, relieves};
+use crate::api::config::Identity;
+use crate::api::tuning::placement::OVERFULL;
 use crate::api::tuning::usage::{GAIN, UNEVEN_AGAIN_FOR, UNEVEN_FOR};
 use crate::context::Context;
 use crate::hosts::Hosts;
@@ -57,8 +59,15 @@ pub(super) fn candidates(cx: &Context, hosts: &Hosts) -> impl Iterator<Item = (A
 fn best_move(cx: &Context, hosts: &Hosts, mine: f64) -> Option<(ActorId, NodeId)> {
     let (all, capacity, takes) = (hosts.load(), Load::capacity(&cx.config), relieves(&cx.me));
     let moves = candidates(cx, hosts).filter_map(|(actor, load)| {
+        let (pools, wishes) = (&cx.view.pools, &hosts.shard(actor)?.wishes);
+        let wish = wishes.iter().find(|it| it.groups.iter().any(|it| it.contains(actor)));
+        let pool = wish.map(|it| &it.pool);
+        let may_leave = mine > OVERFULL || !pools.suits(cx.me.id, pool);
+        let fits = |it: &Identity| {
+            takes(it) && (pools.suits(it.id, pool) || (may_leave && pools.suits(it.id, None)))
+        };
         let (target, theirs) =
-            placer::cheapest(cx, Cargo::HeavyActor, &takes, |_, it| it.fullness_with(load))?;
+            placer::cheapest(cx, Cargo::HeavyActor, fits, |_, it| it.fullness_with(load))?;
         let left = (all - load).fullness(capacity);
         (theirs <= mine * GAIN).then_some(((theirs > left, theirs.max(left)), actor, target))
     });

@@ -51,7 +51,7 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts, age: Duration) -> Option<Cho
                 .min(units.len()),
         };
         return match count {
-            1 if home(cx, range, load).is_some() => to_any(cx, range, load, &promised),
+            1 if home(cx, range, load).is_some() => to_any(cx, shard, load, &promised),
             1 => fill(cx, shard, load, &promised),
             _ => Some(Choice::split(shard, range.parts(range.share() / count as f64))),
         };
@@ -59,7 +59,7 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts, age: Duration) -> Option<Cho
     let mut heavy = hosts.heavy().filter(|_| !range.is_one_group());
     match heavy.find(|(id, it)| range.contains(*id) && it.moves_alone(capacity)) {
         Some((actor, _)) => Some(Choice::isolate(shard, actor)),
-        None => to_any(cx, range, load, &promised),
+        None => to_any(cx, shard, load, &promised),
     }
 }
 
@@ -92,14 +92,14 @@ fn home(cx: &Context, range: Range, load: Load) -> Option<NodeId> {
 /// Sends the shard home, or else wherever there is room.
 fn to_any(
     cx: &mut Context,
-    range: Range,
+    shard: ShardRecord,
     load: Load,
     promised: &[(NodeId, Range)],
 ) -> Option<Choice> {
-    let (takes, home) = (takes(cx), home(cx, range, load));
+    let (takes, home) = (takes(cx), home(cx, shard.range, load));
     let fits = |node: &Identity| takes(node) && home.is_none_or(|home| home == node.id);
-    let (target, fullest) = placer::pick_for_load(cx, load, promised.iter().copied(), fits)?;
-    Some(Choice::Move { range, target, purpose: Purpose::Unload(fullest) })
+    let (target, fullest) = placer::pick_for_load(cx, (shard, load), promised, fits)?;
+    Some(Choice::Move { range: shard.range, target, purpose: Purpose::Unload(fullest) })
 }
 
 /// A light shard costs little but its writes to the directory. So it is cut only until some node lacks that
@@ -122,10 +122,10 @@ fn fill(
         |node: &Identity| takes(node) && room(node) >= range.share() && has_room(cx, node.id, load);
     let fit = Vec::from_iter(shares::regular(&cx.view).filter(|it| is_fit(it)).map(|it| it.id));
     if fit.is_empty() || cx.peers.in_vain_for(Cargo::Shard) >= LONGEST_WAIT {
-        return to_any(cx, range, load, promised);
+        return to_any(cx, shard, load, promised);
     }
     let is_listed = |node: &Identity| fit.binary_search(&node.id).is_ok();
-    let (target, fullest) = placer::pick_for_load(cx, load, promised.iter().copied(), is_listed)?;
+    let (target, fullest) = placer::pick_for_load(cx, (shard, load), promised, is_listed)?;
     let due = Shares::of(&cx.view).due(cx.view.member(target)?.identity());
     let purpose = Purpose::Fill { fullest, most_share: due + SHARE_TOLERANCE * unit };
     Some(Choice::Move { range, target, purpose })

@@ -85,13 +85,13 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts, trials: &mut Trials) -> Opti
     }
     if needs_trial {
         let is_due = |node: &Identity| trials.is_due(&me, node, (actor, stopped));
-        let target = placer::pick_by_share(cx, std::iter::empty(), is_due)?;
+        let target = placer::pick_by_share(cx, &[], is_due)?;
         trials.under_way.push((actor, cx.view.member(target)?.identity().build));
         return Some(Choice::Trial { range, target });
     }
     let fits =
         |node: &Identity| if go_together { takes_all(node) } else { can_run(&me, node, stopped) };
-    let target = placer::pick_by_share(cx, std::iter::empty(), fits)?;
+    let target = placer::pick_by_share(cx, &[], fits)?;
     Some(Choice::Move { range, target, purpose: Purpose::Required })
 }
 

@@ -75,7 +75,8 @@ pub(super) struct Targets {
 }
 
 impl Targets {
-    /// A node that has restarted takes its own shards back. Many others deal the active nodes out among them.
+    /// A node that has restarted takes its own shards back. Many others deal the active nodes out among them,
+    /// each those of its own pool if there are any.
     pub(super) fn of(view: &View, dead: &Identity) -> Option<Self> {
         if let Some(run) = next_run(view, dead) {
             return Some(Self {
@@ -88,7 +89,11 @@ impl Targets {
         }
         let all_dead = view.members().filter(|it| it.standing == Standing::Dead);
         let all_dead = Vec::from_iter(all_dead.map(Member::id));
-        let active = Vec::from_iter(view.active().map(Member::id));
+        let mut active = Vec::from_iter(view.active().map(Member::id));
+        let suits = |node: &NodeId| view.pools.suits(*node, view.pools.of_node(dead.id));
+        if active.iter().any(suits) {
+            active.retain(suits);
+        }
         let place = all_dead.binary_search(&dead.id).ok()?.checked_rem(active.len())?;
         let nodes = Vec::from_iter(active.iter().copied().skip(place).step_by(all_dead.len()));
         let part = 1.0 / (active.len() + all_dead.len()) as f64 / nodes.len() as f64;

@@ -4,7 +4,7 @@ use url::Url;
 
 use super::{Config, ConfigError, Directory, Oidc};
 use crate::tuning::clients::LEAST_RETENTION_BYTES;
-use crate::tuning::settings::{LEAST_LOG_LIMIT_BYTES, LEAST_MEMORY_BYTES, MAX_NAME_BYTES};
+use crate::tuning::settings::{LEAST_LOG_LIMIT_BYTES, LEAST_MEMORY_BYTES};
 
 pub(super) fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
     if holds { Ok(()) } else { Err(ConfigError::key(key, problem)) }
@@ -26,13 +26,13 @@ fn parse_url(key: &str, url: &str) -> Result<Url, ConfigError> {
 }
 
 pub(super) fn check_names(name: &str, cluster: &str) -> Result<(), ConfigError> {
-    // Both end up in keys of the directory and in URLs.
-    for (key, name) in [("name", name), ("cluster", cluster)] {
-        let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b));
-        let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
-        require(plain && fits, key, "use 1 to 63 letters, digits, `-`, `_` and `.`")?;
-    }
-    Ok(())
+    check_name("name", name)?;
+    check_name("cluster", cluster)
+}
+
+fn check_name(key: &'static str, name: &str) -> Result<(), ConfigError> {
+    let is_plain = decant_core::api::config::is_plain_name(name);
+    require(is_plain, key, "use 1 to 63 letters, digits, `-`, `_` and `.`")
 }
 
 impl Config {
@@ -40,6 +40,7 @@ impl Config {
         check_names(&self.name, &self.cluster)?;
         let is_plain = self.zone.as_ref().is_none_or(|zone| zone.is_ascii());
         require(is_plain, "zone", "use only ASCII, or two zones could look alike")?;
+        self.pool.iter().try_for_each(|pool| check_name("pool", pool))?;
         self.check_addresses()?;
         self.backups.iter().try_for_each(|backups| backups.check_for_backups())?;
         let alone = self.balancer.is_none() || self.doors.is_none();

@@ -73,6 +73,7 @@ pub struct Config {
     #[serde(default = "default_cluster")]
     pub(crate) cluster: String,
     pub(crate) zone: Option<String>,
+    pub(crate) pool: Option<String>,
     pub(crate) data_dir: PathBuf,
     #[serde(default = "default_max_actors")]
     pub(crate) max_actors: u64,

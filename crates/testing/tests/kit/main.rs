@@ -8,6 +8,7 @@ mod handlers;
 mod jobs;
 mod limits;
 mod namesakes;
+mod pools;
 mod presence;
 mod realtime;
 mod releases;

@@ -6,6 +6,8 @@ use decant::{Actor, Context, Handle, Inbox, data, message};
 
 pub const OLD_PRICE: u64 = 10;
 pub const NEW_PRICE: u64 = 30;
+/// That of the release in which purses prefer a pool.
+pub const POOLED_PRICE: u64 = 1000;
 
 #[data]
 #[derive(Default)]
@@ -28,6 +30,7 @@ message!(Spent, "spent" => u64);
 
 impl<const PRICE: u64> Actor for Purse<PRICE> {
     const KIND: &str = "purse";
+    const POOL: Option<&str> = if PRICE == POOLED_PRICE { Some("big") } else { None };
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Use>().public::<Spent>();

@@ -21,6 +21,7 @@ fn render(values: &str, changes: &str) -> Result<String, String> {
 }
 
 /// Runs a pod's start script with `folder` for all of its volumes, and returns what it configures.
+/// The `role` of a pool's node is `node-POOL`.
 fn start(manifests: &str, folder: &Path, role: &str, address: &str, zone: &str) -> toml::Table {
     let path = folder.to_str().unwrap();
     let file = |name: &str| {
@@ -37,10 +38,11 @@ fn start(manifests: &str, folder: &Path, role: &str, address: &str, zone: &str) 
     for program in ["game", "decant", "setpriv"] {
         symlink("/bin/true", folder.join(program)).unwrap();
     }
+    let (role, pool) = role.split_once('-').unwrap_or((role, ""));
     let status = Command::new("sh")
         .args(["-c", &file("start.sh"), "start.sh", role])
         .env("PATH", format!("{path}:/usr/bin:/bin"))
-        .envs([("POD_NAME", "decant-0"), ("POD_IP", address), ("ZONE", zone)])
+        .envs([("POD_NAME", "decant-0"), ("POD_IP", address), ("ZONE", zone), ("NODE_POOL", pool)])
         .status();
     assert!(status.unwrap().success());
     fs::read_to_string(folder.join("config.toml")).unwrap().parse().unwrap()
@@ -70,6 +72,18 @@ fn the_start_script_writes_a_configuration_that_a_node_takes_in_ipv4_and_ipv6_po
 }
 
 #[test]
+fn a_pool_has_its_own_pods_and_takes_from_the_nodes_what_it_does_not_name() {
+    let changes = "pools.big.replicas=3,pools.big.cores=16,nodes.settings=max_actors = 7";
+    let (folder, manifests) = (tempfile::tempdir().unwrap(), render("balancer", changes).unwrap());
+    let table = start(&manifests, folder.path(), "node-big", "10.1.2.3", "");
+    Config::load(&folder.path().join("config.toml")).unwrap();
+    let found = ["pool", "cores", "max_actors"].map(|key| table[key].clone());
+    assert_eq!(found, ["big".into(), 16.into(), toml::Value::from(7)]);
+    let of_pool = ["replicas:", "cpu:"].map(|key| number(&manifests, "name: decant-pool-big", key));
+    assert_eq!(of_pool, [3, 16]);
+}
+
+#[test]
 fn a_forwarder_gets_its_hook_as_it_was_typed() {
     let manifests = render("front", r#"front.hook[0]=move "$IP" `it` <now>"#).unwrap();
     let folder = tempfile::tempdir().unwrap();
@@ -86,6 +100,8 @@ fn values_that_cannot_work_are_refused_with_their_names() {
         ("etcd.image=", "give either etcd.image"),
         ("nodes.replica=9", "replica"),
         ("publicName=", "publicName"),
+        ("pools.big.cores=8", "replicas"),
+        ("pools.big.replicas=2,autoscaling.maxReplicas=9", "must be 0 with pools"),
     ] {
         let complaint = render("front", change).expect_err(change);
         assert!(complaint.contains(words), "{complaint}");

@@ -72,6 +72,7 @@ fn a_bad_configuration_names_the_key() {
         "credentials.peer_key=foreign/peer.key",
         "limits.connections=-1",
         "canary_share=5",
+        "pool=\"big machines\"",
         "memory_bytes=0",
         "max_state_bytes=0",
         "protocol.replicas=2",

@@ -194,6 +194,10 @@ impl World {
                 .collect(),
             versions,
             created_only_by: Default::default(),
+            pool: self.plan.pools.of_machine(host).map(Into::into),
+            pools: (self.plan.pools.of_games[usize::from(upgraded)].iter())
+                .map(|&(kind, pool)| (kind.into(), pool.into()))
+                .collect(),
             cores: self.plan.config.workers,
             hosts: config.tuning.hosts.count,
             canary_millionths: self.machines[host].canary_millionths,

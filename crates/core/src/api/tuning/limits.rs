@@ -29,3 +29,5 @@ pub const MAX_TOKEN_BYTES: usize = decant_wire::MAX_TOKEN_BYTES;
 pub(crate) const SHORTEST_PERIOD: Duration = ms(1);
 /// A drain's deadline is cut to this, so that sums of times can't overflow.
 pub(crate) const LONGEST_DEADLINE: Duration = secs(365 * 24 * 60 * 60);
+/// The name of a node, a cluster or a pool is no longer than a label in DNS.
+pub(crate) const MAX_NAME_BYTES: usize = 63;

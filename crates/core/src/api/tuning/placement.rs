@@ -29,6 +29,8 @@ variable! {
     backoff: Duration = ms(200), drawn from ms(20) => ms(200);
     /// For how many refusals the backoff grows.
     most_backoffs: u32 = 5, drawn from 1 => 5;
+    /// A node with this many shards cuts no more groups out for a pool, and is given no more as a pool's node.
+    shards_per_node: usize = 1024;
     /// A node asks its peers for their loads no more often than this.
     survey_every: Duration = secs(1), drawn from ms(200) => secs(1);
 }
@@ -39,9 +41,19 @@ pub(crate) const PATIENCE_WHILE_JOINING: u32 = 4;
 pub(crate) const PARTS: f64 = 16.0;
 /// In a large cluster, a shard counts as one of few actors with up to this many times as many.
 pub(crate) const MOST_TIMES_FEW: u64 = 4;
-/// A node with more shards of single actors than this sends the light ones back, since each makes its drain and its
+/// A node with more tiny shards than this sends the light ones to their neighbours, since each makes its drain and its
 /// recovery slower.
 pub(crate) const MOST_STRAYS: usize = 32;
+/// No more groups are cut out for pools while the directory has this many shards.
+pub(crate) const MOST_SHARDS: usize = 1 << 15;
+/// So many groups are cut out of a shard, or shards merged, in one transaction.
+pub(crate) const GROUPS_AT_ONCE: usize = 31;
+/// A pool's node gives groups to another until it has no more than this many times as many for each core.
+pub(crate) const POOL_TOLERANCE: f64 = 1.1;
+/// For how many of the groups that wait for a pool a node seeks room at one look.
+pub(crate) const TRIES: usize = 4;
+/// A pool's node that is fuller than this gives heavy actors to nodes without a pool too.
+pub(crate) const OVERFULL: f64 = 0.9;
 /// How many move units a node's share may differ from its fair share. This is above 1, so that
 /// moving a unit always improves the balance.
 pub(crate) const SHARE_TOLERANCE: f64 = 1.1;
