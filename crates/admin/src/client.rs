@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use decant_core::api::actors::{ActorDetails, ActorName, ActorPage, ListRequest, ParkedOrder};
+use decant_core::api::tags::{Found, Query};
 use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
     operator::{ClusterStatus, Command, Location, NodeStatus, Reply},
@@ -187,6 +188,11 @@ impl Client {
     /// One page of the cluster's actors.
     pub async fn list_actors(&self, request: ListRequest) -> Answer<ActorPage> {
         self.allowing(ACTOR_TIME).post("/v1/actors/list", &request).await
+    }
+
+    /// One page of the actors that have some tags.
+    pub async fn find_actors(&self, query: &Query) -> Answer<Found> {
+        self.allowing(ACTOR_TIME).post("/v1/actors/find", query).await
     }
 
     /// An actor's state. Looking neither creates nor wakes it.

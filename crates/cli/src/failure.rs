@@ -65,7 +65,7 @@ impl Failure {
 impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
         let kind = match error {
-            ClientError::Refused(Refusal::NoSuchActor) => Kind::Usage,
+            ClientError::Refused(Refusal::NoSuchActor | Refusal::BadQuery(_)) => Kind::Usage,
             ClientError::Refused(Refusal::TimedOut(_)) => Kind::TimedOut,
             ClientError::Refused(Refusal::StillInQuarantine) => Kind::Unhealthy,
             ClientError::Refused(_) => Kind::Refused,

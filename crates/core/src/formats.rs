@@ -15,7 +15,7 @@ use crate::encoding::{Stored, decode_from_peer, encode, encode_for_peers, take, 
 use crate::gateway::Connection;
 use crate::ids::{ActorId, NodeId};
 use crate::log::{self, INDEX_SEAL, Record};
-use crate::object_layout::{Item, Object, ObjectId, Packer, Snapshot, Wake};
+use crate::object_layout::{Item, Object, ObjectId, Packer, Snapshot};
 use crate::version::{Gate, Since, Version};
 
 const STORED: std::ops::RangeInclusive<u32> = Version::FIRST.0..=Version::NEWEST.0;
@@ -96,9 +96,9 @@ fn objects_change_only_with_the_format() {
     let mut packer = Packer::after(index);
     let snapshot = Snapshot { runtime: "runtime".into(), state: "state".into() };
     let bytes = snapshot.encode(Bytes::from("entries").into());
-    let place = packer.add(Item { actor: ActorId(1), kept: None, bytes, wake: Wake::Now });
+    let place = packer.add(Item::new(ActorId(1), None, bytes));
     let bytes = Bytes::from("more").into();
-    let place = packer.add(Item { actor: ActorId(1), kept: Some(place), bytes, wake: Wake::Now });
+    let place = packer.add(Item::new(ActorId(1), Some(place), bytes));
     let mut records = Object::new(index);
     records.seal(INDEX_SEAL, &encode(&Record::Stored(ActorId(1), place)).into());
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::actor::{Inspection, Interim, Report, Visit};
+use crate::actor::{Inspection, Interim, Labelled, Report, Visit};
 use crate::api::backup::Part;
 use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
@@ -51,6 +51,7 @@ pub(crate) enum JobResult {
     Inspection(Ticket, Box<Result<Inspection, DataError>>),
     /// Whether an import's dump can be read.
     Trial(Ticket, Result<(), String>),
+    Labels(Vec<(ActorId, Labelled)>),
     Checkpoint(Packed),
     /// The long tails of a dead node's log.
     Tails(Packed),
@@ -79,6 +80,8 @@ pub(crate) enum Errand {
     Backup,
     /// The reading of a long log.
     Folding,
+    /// New labels for sleepers.
+    Labels,
 }
 
 /// The snapshots that replace some actors' entries in the reading of a log, as far as any could be made. Each

@@ -51,6 +51,7 @@ mod range_map;
 mod recovery;
 mod relays;
 mod requests;
+mod searches;
 mod stop_record;
 
 pub use front::{Ending as ForwarderEnding, Forwarder};

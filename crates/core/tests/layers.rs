@@ -24,6 +24,7 @@ const LAYERS: &[&[&str]] = &[
         "directory_updates",
         "cold_storage",
         "hold_points",
+        "searches",
     ],
     &["log"],
     &["checkpoints"],

@@ -3,7 +3,9 @@
 use std::{any::TypeId, collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
 use decant_core::api::game::{self as protocol, Instance, LoadError, catching};
+use decant_core::api::tags::Tagging;
 use decant_core::api::tuning::gateway::MOST_SEATS;
+use decant_core::api::tuning::tags::MAX_TAGS;
 use decant_core::api::views::ViewKind;
 use decant_node::{App, Config};
 use decant_schema::{Schema, clients::Interface};
@@ -58,6 +60,7 @@ impl Game {
     pub fn actor<A: Actor>(mut self) -> Self {
         // The node's own check doesn't see a flag that only the game's crate is compiled with.
         const { assert!(A::UNWINDS, "a game can't be built with `panic = \"abort\"`") };
+        const { assert!(A::TAGS.len() <= MAX_TAGS, "a kind may have 128 names of tags") };
         let kind = A::KIND;
         let word = kind.strip_prefix('/').unwrap_or(kind);
         assert!(!word.is_empty() && !word.contains('/'), "{kind:?} is empty or has a slash");
@@ -280,6 +283,10 @@ impl protocol::Game for Kinds {
 
     fn is_real_time(&self, address: &Address) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.is_real_time())
+    }
+
+    fn taggings(&self) -> Vec<Tagging> {
+        self.0.values().map(|kind| kind.tagging()).filter(|it| !it.names.is_empty()).collect()
     }
 
     fn view_kind(&self, address: &Address) -> Option<ViewKind> {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use bytes::Bytes;
 use decant_core::api::calls::Forwarded;
 use decant_core::api::game::{Call, Frozen, Instance, LoadError, Turn};
+use decant_core::api::tags::{Answered, Tagging};
 use decant_core::api::views::{View, ViewKind};
 use decant_schema::{RiskyStates, Schema};
 use decant_wire::typed;
@@ -16,7 +17,9 @@ use crate::exposed::Exposed;
 use crate::namesakes::{Listed, Taker};
 use crate::shapes::Role;
 use crate::state::State;
-use crate::{Actor, Client, Code, Context, Create, Failure, Inbox, Message, Sender, SessionId};
+use crate::{
+    Actor, Client, Code, Context, Create, Failure, Inbox, Message, Query, Sender, SessionId, Tags,
+};
 
 /// Makes and loads the actors of one kind.
 pub(crate) trait Kind: Send + Sync {
@@ -31,6 +34,7 @@ pub(crate) trait Kind: Send + Sync {
     fn watches_presence(&self) -> bool;
     fn has_seats(&self) -> bool;
     fn view_kind(&self) -> Option<ViewKind>;
+    fn tagging(&self) -> Tagging;
     fn creation(&self) -> Create;
     fn pool(&self) -> Option<&'static str>;
     fn is_created_by(&self, call: Call<'_>) -> bool;
@@ -66,6 +70,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn view_kind(&self) -> Option<ViewKind> {
         self.view.as_ref().map(|it| it.kind)
+    }
+
+    fn tagging(&self) -> Tagging {
+        Tagging { kind: A::KIND, names: A::TAGS, versions: [A::VERSION, A::TAGS_VERSION] }
     }
 
     fn creation(&self) -> Create {
@@ -204,6 +212,18 @@ impl<A: Actor> Instance for Typed<A> {
                 let run = inbox.undelivered_handler(Taker::Effect, &name, false)?;
                 run(&mut state.actor.live, &work, address, &why, cx)?;
             }
+            Call::Message { from: Sender::Effect(_), message, .. }
+                if message.name == Answered::NAME =>
+            {
+                let Answered { found, then } = Role::Answer.read(Query::NAME, &message.body)?;
+                let found = found.map(|it| typed::encode(&it).expect("it is plain data"));
+                inbox.answer_handler(Query::NAME)?(
+                    &mut state.actor.live,
+                    found.as_ref(),
+                    &then,
+                    cx,
+                )?;
+            }
             Call::Message { from, message, ask } => {
                 if let Sender::Session(session, client) = from
                     && !state.started
@@ -269,6 +289,10 @@ impl<A: Actor> Instance for Typed<A> {
 
     fn freeze(&self) -> Arc<dyn Frozen> {
         self.state.freeze()
+    }
+
+    fn tags(&self) -> Result<Vec<u8>, String> {
+        Tags::collect(A::TAGS, |tags| self.state.actor.live.tags(tags))
     }
 
     fn group(&self, session: SessionId, client: &Client, out: &mut Vec<u8>) {

@@ -27,7 +27,8 @@
 //!
 //! A large state belongs in a [`Map`], [`Set`], [`List`] or [`Blob`], where a turn costs only what it changes.
 //! A fast match can choose [`REAL_TIME`](Actor::REAL_TIME): its answers and pushes wait for no log, and a
-//! crash takes back its last moment. With [`HasView`], clients mirror a part of the state.
+//! crash takes back its last moment. With [`HasView`], clients mirror a part of the state. With
+//! [`TAGS`](Actor::TAGS), others can [find](Context::find) an actor by what it holds.
 //!
 //! A handler that panics fails that one message. Its sender is told, nothing that it sent leaves,
 //! and the state is as before it. A refusal that the game expects is better off as a `Result` in
@@ -64,6 +65,7 @@ pub use builtin::jobs::{Jobs, StartJob};
 pub use context::{Backlogged, Context, Missed};
 pub use decant_core::api::client::Presence;
 pub use decant_core::api::game::{Client, OpenSession, Sender};
+pub use decant_core::api::tags::{Found, Hit, Query, Tags};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};
 pub use decant_data::{
     Blob, Data, Empty, Key, Lenient, List, Local, Map, Opaque, OpaqueValue, Set, Shared,
@@ -96,3 +98,7 @@ struct ViewsPage;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/groups.md")]
 struct GroupsPage;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/tags.md")]
+struct TagsPage;

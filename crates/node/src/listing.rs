@@ -1,9 +1,12 @@
-//! Carries out the [effect](decant_core::api::listing) by which a job lists actors, as an operator would.
+//! Carries out the effects by which a job [lists](ListKind) actors and a handler [finds](Find) them, as an operator would.
 
 use std::{pin::Pin, sync::Arc};
 
 use decant_admin::Reloader;
-use decant_core::{api::listing::ListKind, ids::EffectId};
+use decant_core::{
+    api::{listing::ListKind, operator::Command, tags::Find},
+    ids::EffectId,
+};
 use decant_wire::{Address, Message, typed, typed::Message as _};
 use tokio::sync::Semaphore;
 
@@ -13,7 +16,7 @@ use crate::tuning::effects::{FIRST_RETRY, LISTINGS_AT_ONCE, SLOWEST_RETRY};
 /// A listing goes to other nodes' admin ports, whose places must suffice for health checks too.
 static LISTINGS: Semaphore = Semaphore::const_new(LISTINGS_AT_ONCE);
 
-/// The game's effects, and that one.
+/// The game's effects, and those two.
 pub(crate) struct WithListing {
     pub(crate) game: Arc<dyn EffectRunner>,
     pub(crate) admin: Reloader,
@@ -26,6 +29,14 @@ impl EffectRunner for WithListing {
         key: EffectId,
         work: Message,
     ) -> Pin<Box<dyn Future<Output = Message> + Send>> {
+        if work.name == Find::NAME {
+            let admin = self.admin.clone();
+            return Box::pin(async move {
+                let find: Find = typed::decode_whole(&work.body).expect("a context wrote it");
+                let reply = admin.ask(Command::Find(find.query.clone())).await;
+                find.answer(reply)
+            });
+        }
         if work.name != ListKind::NAME || !actor.kind().starts_with(Address::RESERVED) {
             return self.game.run(actor, key, work);
         }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use decant::{Address, Client, Failure, SessionId};
 use decant_core::api::game::{Call, Frozen, Game, Instance, LoadError, Turn};
+use decant_core::api::tags::Tagging;
 use decant_core::api::views::{View, ViewKind};
 
 use crate::envoy::{self, Envoy};
@@ -104,6 +105,10 @@ impl Game for CheckedGame {
         self.game.fields(state)
     }
 
+    fn taggings(&self) -> Vec<Tagging> {
+        self.game.taggings()
+    }
+
     fn view_kind(&self, address: &Address) -> Option<ViewKind> {
         self.game.view_kind(address)
     }
@@ -169,6 +174,10 @@ impl Instance for Checked {
         self.instance.freeze()
     }
 
+    fn tags(&self) -> Result<Vec<u8>, String> {
+        self.instance.tags()
+    }
+
     fn group(&self, session: SessionId, client: &Client, out: &mut Vec<u8>) {
         self.instance.group(session, client, out);
     }
@@ -211,7 +220,7 @@ impl Checked {
 }
 
 /// How often each byte occurs. Their order can't be compared, since hashed collections have none.
-fn tally(bytes: &[u8]) -> [usize; 256] {
+pub(crate) fn tally(bytes: &[u8]) -> [usize; 256] {
     let mut counts = [0; 256];
     bytes.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
     counts

@@ -8,8 +8,10 @@ use decant::{Address, Client, EffectId, Failure, Game};
 use decant_core::api::actors::{ActorContents, ActorName, ListRequest};
 use decant_core::api::client::{Check, ClientAction, ClientEvent};
 use decant_core::api::config::{Config, Identity};
+use decant_core::api::game::Instance;
 use decant_core::api::listing::ListKind;
 use decant_core::api::operator::{Command, Location, NodeStatus, Notice, Refusal, Reply, Ticket};
+use decant_core::api::tags::{Find, Found, Query};
 use decant_core::driver::{Action, Event};
 use decant_core::ids::{ActorId, ConnectionId, DiskId, NodeId};
 use decant_core::time::{Instant, WallTime};
@@ -17,7 +19,7 @@ use decant_schema::{History, Record};
 use decant_wire::typed::{self, Message as _};
 use decant_wire::{ClientFrame, DoorFrame, Message};
 
-use crate::checked::{Board, CheckedGame};
+use crate::checked::{Board, CheckedGame, tally};
 use crate::cluster::Cluster;
 use crate::envoy;
 use crate::player::{Player, through_a_door};
@@ -44,6 +46,8 @@ pub(crate) struct Driver {
     connections_made: u64,
     effects: Vec<Effect>,
     reply: Option<Result<Reply, Refusal>>,
+    /// The actors' queries under way, which need no call of the test's.
+    finds: BTreeMap<Ticket, (Effect, Find)>,
     /// Until then a session may be about to expire, which its node finds only by its ticks.
     ticks_until: Instant,
     pub(crate) allows_warnings: bool,
@@ -71,6 +75,7 @@ impl Driver {
             connections_made: 0,
             effects: Vec::new(),
             reply: None,
+            finds: BTreeMap::new(),
             ticks_until: Instant(0),
             allows_warnings: false,
         };
@@ -208,6 +213,14 @@ impl Driver {
         typed::pack(&wanted.answer(page).expect("one node has them all")).expect("it is plain data")
     }
 
+    #[track_caller]
+    pub(crate) fn find(&mut self, query: Query) -> Found {
+        match self.command(self.node.id, Command::Find(query)) {
+            Ok(Reply::Found(found)) => found,
+            other => panic!("the query has failed: {other:?}"),
+        }
+    }
+
     /// Starts a node with `game`, hands the clients over to it, and drains the old one.
     #[track_caller]
     pub(crate) fn move_to(&mut self, game: Game) -> Result<(), String> {
@@ -263,7 +276,17 @@ impl Driver {
             for actor in actors.filter(|actor| actor.as_str() != envoy::ADDRESS) {
                 let saved = self.show(&actor).saved;
                 if !saved.is_empty() {
-                    app.game.load(&actor, &saved).map_err(|why| why.to_string())?;
+                    let new = app.game.load(&actor, &saved).map_err(|why| why.to_string())?;
+                    let [before, after] = [&self.app, app].map(|it| {
+                        it.game.taggings().into_iter().find(|it| it.kind == actor.kind())
+                    });
+                    let old = self.app.game.load(&actor, &saved).ok().filter(|_| before == after);
+                    let tally_of = |it: Box<dyn Instance>| it.tags().map(|it| tally(&it));
+                    if before.is_some() && old.is_some_and(|old| tally_of(old) != tally_of(new)) {
+                        return Err(format!(
+                            "{actor} would get other tags; raise its `TAGS_VERSION`"
+                        ));
+                    }
                 }
             }
             next = page.next;
@@ -339,10 +362,28 @@ impl Driver {
             }
             // An actor's new owner starts its unfinished effects again.
             Action::RunEffect { effect, .. } if self.effects.iter().any(|it| it.id == effect) => {}
+            Action::RunEffect { actor, address, effect: id, work, .. }
+                if work.name == Find::NAME =>
+            {
+                let find: Find = typed::decode(&work.body).expect("a context wrote it");
+                let ticket = Ticket(self.finds.last_key_value().map_or(1, |(last, _)| last.0 + 1));
+                self.cluster
+                    .post(self.node.id, Event::Command(ticket, Command::Find(find.query.clone())));
+                self.finds.insert(ticket, (Effect { actor, address, id, work }, find));
+            }
             Action::RunEffect { actor, address, effect, work, .. } => {
                 self.effects.push(Effect { actor, address, id: effect, work });
             }
-            Action::Reply(_, reply) => self.reply = Some(reply),
+            Action::Reply(ticket, reply) => match self.finds.remove(&ticket) {
+                Some((Effect { actor, id: effect, .. }, find)) => {
+                    let result = find.answer(reply);
+                    self.cluster.post(
+                        self.node.id,
+                        Event::EffectDone { actor, effect, result, trace: None },
+                    );
+                }
+                None => self.reply = Some(reply),
+            },
             Action::Notice(Notice::Warning(warning)) if !self.allows_warnings => {
                 panic!("the node warns: {warning}\nIf that is expected, call `allow_warnings`.");
             }

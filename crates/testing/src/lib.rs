@@ -56,7 +56,9 @@ use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use decant::{Actor, Client, Failure, Game, HandleLater, HasView, Message, Ref, SessionId};
+use decant::{
+    Actor, Client, Failure, Found, Game, HandleLater, HasView, Message, Query, Ref, SessionId,
+};
 pub use decant_core::api::actors::{ParkedInput, ParkedSort};
 
 use self::bodies::{pack, read};
@@ -303,6 +305,12 @@ impl World {
         self.driver.borrow_mut().locate(actor.address())?.pool
     }
 
+    /// The actors that a query [finds](decant::Context::find). It panics if the query fails.
+    #[track_caller]
+    pub fn find(&self, query: Query) -> Found {
+        self.driver.borrow_mut().find(query)
+    }
+
     /// Lets the test go on when the node warns of something, so that it can see what becomes of
     /// [parked](Self::parked) inputs.
     ///
@@ -339,7 +347,7 @@ impl World {
 
     /// Drains the node into a new one that runs `game`, which takes a second or so of the world's
     /// time. With a newer game this tests [`Actor::migrate`]. If a cluster would refuse the game's
-    /// shapes, or a state can't be loaded, nothing moves, and the error says why.
+    /// shapes, a state can't be loaded, or tags change under the same [`TAGS_VERSION`](Actor::TAGS_VERSION), nothing moves, and the error says why.
     #[track_caller]
     pub fn move_to(&mut self, game: Game) -> Result<(), String> {
         self.driver.get_mut().move_to(game)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use decant::{Actor, Context, Handle, Inbox, Ref, data, message};
+use decant::{Actor, Context, Handle, Inbox, Ref, Tags, data, message};
 
 /// Counts the entries of each writer.
 #[data]
@@ -62,6 +62,11 @@ message!(Audit, "audit" => Account);
 
 impl Actor for Ledger {
     const KIND: &str = "ledger";
+    const TAGS: &[&str] = &["accounts"];
+
+    fn tags(&self, tags: &mut Tags) {
+        tags.add("accounts", self.accounts.len());
+    }
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Enter>().backend::<Audit>();

@@ -208,6 +208,7 @@ pub(crate) struct Witness {
     pub(crate) rooms: u32,
     pub(crate) real_time: RealTime,
     pub(crate) seats: u8,
+    pub(crate) has_tags: bool,
     pub(crate) history: Arc<Mutex<History>>,
 }
 
@@ -228,6 +229,10 @@ impl Game for Witness {
 
     fn seats(&self, address: &Address) -> u8 {
         if address.key().ends_with(['3', '7']) { 0 } else { self.seats }
+    }
+
+    fn taggings(&self) -> Vec<decant_core::api::tags::Tagging> {
+        if self.has_tags { crate::queries::taggings(self.version) } else { Vec::new() }
     }
 
     fn view_kind(&self, address: &Address) -> Option<ViewKind> {

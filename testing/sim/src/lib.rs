@@ -19,6 +19,7 @@ mod parked;
 mod plan;
 mod players;
 mod pools;
+mod queries;
 mod release;
 mod report;
 mod scale;

@@ -78,14 +78,19 @@ pub(crate) struct Operator {
 
 impl World {
     pub(crate) fn order(&mut self, host: Host, command: Command) {
-        use Command::{Backup, Cluster, SaveAll, Status, Where};
-        if !matches!(command, Status | Cluster | Where(_) | Backup(_) | SaveAll) {
+        self.give(host, command);
+    }
+
+    pub(crate) fn give(&mut self, host: Host, command: Command) -> Ticket {
+        use Command::{Backup, Cluster, Find, SaveAll, Status, Where};
+        if !matches!(command, Status | Cluster | Find(_) | Where(_) | Backup(_) | SaveAll) {
             self.note(|| format!("operator to n{host}: {command:?}"));
         }
         self.operator.tickets += 1;
         let ticket = Ticket(self.operator.tickets);
         self.operator.orders.insert(ticket, command.clone());
         self.post(host, Event::Command(ticket, command));
+        ticket
     }
 
     /// The machines that are meant to stay, whether they run just now or not.
@@ -215,6 +220,7 @@ impl World {
             (Command::ShowActor(_) | Command::Treat(..) | Command::Ordered(..), reply) => {
                 self.operator.shown = Some(reply)
             }
+            (Command::Find(query), reply) => return self.hear_found(ticket, query, reply),
             (_, Ok(Reply::Loss(loss))) => self.operator.loss = Some(loss),
             (_, Ok(Reply::Backup(status))) => self.hear_backup(status),
             (

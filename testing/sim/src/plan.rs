@@ -93,6 +93,8 @@ pub struct Plan {
     pub changes_doors: bool,
     /// If Decant itself is being upgraded, how many of the first nodes run its older build.
     pub old_builds_percent: Option<u8>,
+    /// Whether the game has tags, and the operator makes queries.
+    pub has_tags: bool,
 }
 
 /// A door that players know of only if a node names it.
@@ -169,6 +171,7 @@ impl Plan {
             plan.old_builds_percent.is_none() && Rng::with_seed(seed ^ 0x6772_6f75).u8(..5) < 2;
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
         plan.sends_heartbeats = Rng::with_seed(seed ^ 0x6265_6174).u8(..4) > 0;
+        plan.has_tags = Rng::with_seed(seed ^ 0x7461_6773).u8(..3) == 0;
         let lags = [0, MILLISECOND, 5 * MILLISECOND, 30 * MILLISECOND];
         let lags = if plan.is_prompt(true) { &lags[..2] } else { &lags };
         plan.thread_lag = pick(&mut Rng::with_seed(seed ^ 0x6c65_6e64), lags);
@@ -253,6 +256,7 @@ impl Plan {
             adds_rooms: false,
             changes_doors: false,
             old_builds_percent: None,
+            has_tags: false,
             turn_time: None,
         };
         if plan.config.retention_bytes < 1 << 20 {

@@ -57,6 +57,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         adds_rooms: false,
         changes_doors: false,
         old_builds_percent: None,
+        has_tags: false,
         flawed: false,
         long_timers: false,
         real_time: Default::default(),

@@ -315,6 +315,13 @@ impl<R: Root> Instance for Kept<R> {
         Arc::new(Snapshot(self.witness.clone(), self.version, self.root.freeze()))
     }
 
+    fn tags(&self) -> Result<Vec<u8>, String> {
+        match self.witness.has_tags {
+            true => crate::queries::tags(self.witness.version, self.root.live.state().last),
+            false => Ok(Vec::new()),
+        }
+    }
+
     fn group(&self, _: SessionId, client: &Client, out: &mut Vec<u8>) {
         out.push(team_of(&client.subject, &self.root.live.state().list));
     }

@@ -52,6 +52,7 @@ impl World {
         if !self.plan.is_gentle() && self.rng.u8(..4) == 0 {
             self.lose_all_memory()?;
         }
+        self.check_the_index()?;
         self.hear_from_every_actor()?;
         self.check_pools()?;
         self.take_stock_of_parked()?;
@@ -176,6 +177,9 @@ impl World {
         self.note(|| "STORM".into());
         self.storming = true;
         self.plan_to_finish_the_upgrade();
+        if self.plan.has_tags {
+            self.make_a_query();
+        }
         for _ in 0..self.plan.players {
             let plain = self.rng.u8(..4) == 0;
             let player = self.add_player(plain);

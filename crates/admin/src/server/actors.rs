@@ -9,6 +9,7 @@ use decant_core::api::{
     dumps::{Dump, Import},
     operator::{Command, Refusal, Reply},
     orders::Order,
+    tags::{Found, Query},
     work::{Quarantine, is_effect_task},
 };
 use decant_wire::Address;
@@ -35,8 +36,11 @@ const PAUSE_PER_HOP: Duration = Duration::from_millis(20);
 impl Node {
     pub(super) async fn list_actors(&self, mut request: ListRequest) -> Answer<ActorPage> {
         let (mut page, began) = (ActorPage::default(), Instant::now());
+        if request.kind.is_some() && self.cluster().await?.upgrade.version.gate::<20>().is_none() {
+            request.kind = None;
+        }
         loop {
-            let part = self.list_shard(request, &page.missing).await?;
+            let part = self.list_shard(&request, &page.missing).await?;
             page.actors.extend(part.actors);
             page.missing.extend(part.missing);
             page.missing.sort();
@@ -49,22 +53,29 @@ impl Node {
     }
 
     /// A node that is down must not hide the actors of the others, so the page only names it.
-    async fn list_shard(&self, request: ListRequest, silent: &[String]) -> Answer<ActorPage> {
+    async fn list_shard(&self, request: &ListRequest, silent: &[String]) -> Answer<ActorPage> {
         let as_page = |reply| match reply {
             Reply::Actors(page) => Ok(page),
             other => Err(unexpected(&other)),
         };
-        let mut page = as_page(self.ask(Command::ListActors(request)).await?)?;
+        let mut page = as_page(self.ask(Command::ListActors(request.clone())).await?)?;
         for hop in 0..MOST_HOPS {
             let Some(owner) = page.missing.first().filter(|it| !silent.contains(it)) else { break };
             sleep_before(hop).await;
-            match self.ask_node(owner, Command::ListActors(request)).await {
+            match self.ask_node(owner, Command::ListActors(request.clone())).await {
                 Ok(reply) => page = as_page(reply)?,
                 Err(refused @ ClientError::Refused(Refusal::TimedOut(_))) => return Err(refused),
                 Err(_) => break,
             }
         }
         Ok(page)
+    }
+
+    pub(super) async fn find_actors(&self, query: Query) -> Answer<Found> {
+        match self.ask(Command::Find(query)).await? {
+            Reply::Found(found) => Ok(found),
+            other => Err(unexpected(&other)),
+        }
     }
 
     pub(super) async fn show_actor(&self, actor: ActorName) -> Answer<ActorDetails> {

@@ -52,6 +52,7 @@ pub(crate) fn extra_time(command: &Command) -> Duration {
     match *command.bare() {
         Command::Move { hold_ms, .. } => move_time(hold_ms),
         Command::ListActors(_)
+        | Command::Find(_)
         | Command::ShowActor(_)
         | Command::PeekAtActor(_)
         | Command::FinishUpgrade
@@ -165,6 +166,11 @@ impl Reloader {
     pub async fn list_actors(&self, request: ListRequest) -> Result<ActorPage, ClientError> {
         let node = self.parts.node.borrow().clone();
         node.ok_or(Refusal::NotReady)?.list_actors(request).await
+    }
+
+    /// Gives the node itself a command.
+    pub async fn ask(&self, command: Command) -> Result<Reply, Refusal> {
+        self.parts.handle.submit(command).await.unwrap_or(Err(Refusal::NotReady))
     }
 
     /// New connections get these. If a token is no longer accepted, the open ones are closed.

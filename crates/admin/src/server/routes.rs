@@ -19,6 +19,7 @@ use decant_core::api::{
     directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
     orders::Order,
+    tags::{self, Found},
     work::{Caller, Quarantine},
 };
 use decant_directory::Memory;
@@ -50,11 +51,12 @@ const MONITORING: [&str; 6] =
     ["/metrics", "/v1/cluster", "/v1/fleet", "/v1/shapes", "/v1/status", "/v1/nodes/{name}/status"];
 
 /// What else the scope `support` opens.
-const SUPPORT: [&str; 10] = [
+const SUPPORT: [&str; 11] = [
     "/v1/actors/tail",
     "/v1/actors/turns",
     "/v1/where",
     "/v1/actors/list",
+    "/v1/actors/find",
     "/v1/actors/show",
     "/v1/nodes/{name}/connections",
     "/v1/quarantine",
@@ -78,6 +80,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/where", post(locate))
         .route("/v1/move", post(move_actor))
         .route("/v1/actors/list", post(list_actors))
+        .route("/v1/actors/find", post(find_actors))
         .route("/v1/actors/show", post(show_actor))
         .route("/v1/actors/tail", post(tail))
         .route("/v1/actors/turns", post(own_turns))
@@ -385,6 +388,10 @@ async fn lift(
 
 async fn list_actors(State(node): Here, Body(body): Body<ListRequest>) -> Answer<Json<ActorPage>> {
     node.list_actors(body).await.map(Json)
+}
+
+async fn find_actors(State(node): Here, Body(body): Body<tags::Query>) -> Answer<Json<Found>> {
+    node.find_actors(body).await.map(Json)
 }
 
 async fn show_actor(

@@ -7,6 +7,8 @@ use decant_admin::Client;
 use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorSummary, ListRequest},
     quoting::for_a_shell,
+    tags::{Hit, Query},
+    tuning::tags::FOUND_AT_ONCE,
 };
 use decant_core::ids::Range;
 use decant_wire::Address;
@@ -70,13 +72,25 @@ pub(crate) struct List {
     /// Only those of this kind, such as room
     #[arg(long)]
     kind: Option<String>,
+    /// Only those of the kind that have this tag, and show their tags. It may be repeated
+    #[arg(long = "where", value_name = "NAME=VALUE", value_parser = tag)]
+    #[arg(requires = "kind", conflicts_with_all = ["stopped", "beside"])]
+    tags: Vec<(String, String)>,
+    /// No more than this many
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+}
+
+fn tag(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write a tag as NAME=VALUE")?;
+    Ok((name.into(), value.into()))
 }
 
 impl Operation {
     pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
         let node = &cluster.entry;
         let (done, changed, actor) = match self {
-            Self::List(list) => return list.run(node, output).await,
+            Self::List(list) => return list.run(cluster, output).await,
             Self::Tail(tail) => return tail.run(cluster, output).await,
             Self::Restore(restore) => return restore.run(cluster, output).await,
             Self::Show(One { actor }) => {
@@ -119,26 +133,71 @@ pub(super) fn still_in_quarantine(actor: impl std::fmt::Display, done: &str) -> 
 
 impl List {
     /// Prints each page as it comes, since there may be millions of actors.
-    async fn run(self, node: &Client, output: Output) -> Result<(), Failure> {
-        let ids = match &self.beside {
-            Some(actor) => Range::group(node.status().await?.address_key.id_of(actor)),
-            None => Range::ALL,
+    async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let most = self.limit.unwrap_or(usize::MAX);
+        let count = match self.kind.as_deref().filter(|_| !self.tags.is_empty()) {
+            Some(kind) => self.find(&cluster.entry, output, kind, most).await?,
+            None => self.list(cluster, output, most).await?,
         };
-        let request = ListRequest { from: ids.first, stopped: self.stopped, parked: false };
-        let (mut pages, mut is_empty) = (Pages::new(node, request), true);
-        while let Some(page) = pages.next().await? {
-            let wanted: Vec<_> =
-                page.iter().filter(|it| ids.contains(it.id) && self.wants(it)).collect();
-            pages.next.take_if(|it| it.from > ids.last);
-            is_empty &= wanted.is_empty();
-            if !output.rows(&wanted, |it| line(it)) {
-                return Ok(());
-            }
-        }
-        if is_empty && !output.json {
+        if count == 0 && most > 0 && !output.json {
             note!("There are no such actors.");
         }
         Ok(())
+    }
+
+    async fn list(&self, cluster: &Cluster, output: Output, most: usize) -> Result<usize, Failure> {
+        let kind = cluster.status.upgrade.version.gate::<20>().and(self.kind.clone());
+        let ids = match &self.beside {
+            Some(actor) => Range::group(cluster.entry.status().await?.address_key.id_of(actor)),
+            None => Range::ALL,
+        };
+        let request = ListRequest { from: ids.first, stopped: self.stopped, parked: false, kind };
+        let (mut pages, mut count) = (Pages::new(&cluster.entry, request), 0);
+        while count < most
+            && let Some(page) = pages.next().await?
+        {
+            let wanted: Vec<_> = page
+                .iter()
+                .filter(|it| ids.contains(it.id) && self.wants(it))
+                .take(most - count)
+                .collect();
+            pages.next.take_if(|it| it.from > ids.last);
+            count += wanted.len();
+            if !output.rows(&wanted, |it| line(it)) {
+                break;
+            }
+        }
+        Ok(count)
+    }
+
+    async fn find(
+        &self,
+        node: &Client,
+        output: Output,
+        kind: &str,
+        most: usize,
+    ) -> Result<usize, Failure> {
+        let all = Query::of(kind);
+        let mut query = self.tags.iter().fold(all, |query, (name, value)| query.with(name, value));
+        let (mut count, mut is_complete) = (0, true);
+        while count < most {
+            query.limit = (most - count).min(FOUND_AT_ONCE.1 as usize) as u32;
+            let found = node.find_actors(&query).await?;
+            (count, is_complete) = (count + found.actors.len(), is_complete && found.complete);
+            let row = |Hit { key, tags }| json!({ "actor": format!("{kind}/{key}"), "tags": tags });
+            let rows = Vec::from_iter(found.actors.into_iter().map(row));
+            let line = |it: &serde_json::Value| {
+                format!("{}\t{}", it["actor"].as_str().unwrap_or_default(), it["tags"])
+            };
+            query.from = found.next;
+            if !output.rows(&rows, line) || query.from.is_none() {
+                break;
+            }
+        }
+        is_complete.then_some(count).ok_or(Kind::Unhealthy.because(
+            "the list may lack actors: a node gave no answer, sleepers are being tagged anew, or \
+             some actor's state can't be read; see `decant status`, and try again",
+        ))
     }
 
     fn wants(&self, it: &ActorSummary) -> bool {
@@ -161,8 +220,8 @@ impl<'a> Pages<'a> {
 
     /// Fails after the last page, if some nodes' actors were missing.
     pub(super) async fn next(&mut self) -> Result<Option<Vec<ActorSummary>>, Failure> {
-        if let Some(request) = self.next {
-            let page = self.node.list_actors(request).await?;
+        if let Some(request) = self.next.take() {
+            let page = self.node.list_actors(request.clone()).await?;
             self.missing.extend(page.missing);
             self.next = page.next.map(|from| ListRequest { from, ..request });
             Ok(Some(page.actors))

@@ -153,6 +153,7 @@ impl Node {
         let setup = Setup {
             last_salvage: Default::default(),
             game: Arc::new(game.clone()),
+            taggings: Default::default(),
             node: "n1".into(),
             key: AddressKey(1),
             shows_panics: false,

@@ -226,7 +226,7 @@ impl ActorSummary {
 
 /// Asks for some actors, in the order of their ids. So a list has each actor once, however they
 /// move meanwhile.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ListRequest {
     /// The first id that may be listed.
@@ -235,6 +235,9 @@ pub struct ListRequest {
     pub stopped: bool,
     /// Whether only those with parked inputs are wanted.
     pub parked: bool,
+    /// Leaves out the actors that are known to be of other kinds. Nodes of version 19 refuse it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kind: Option<String>,
 }
 
 /// A part of the list of all actors, which leaves tombstones out.

@@ -11,6 +11,7 @@ use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::api::client::Presence;
+use crate::api::tags::Tagging;
 use crate::api::tuning::limits::{MAX_BODY_BYTES, PANIC_CHARS};
 use crate::api::views::{View, ViewKind};
 use crate::api::work::Caller;
@@ -86,6 +87,11 @@ pub trait Game {
         state
     }
 
+    /// The kinds that have tags.
+    fn taggings(&self) -> Vec<Tagging> {
+        Vec::new()
+    }
+
     /// The views of the actor's kind, if it has any.
     fn view_kind(&self, _address: &Address) -> Option<ViewKind> {
         None
@@ -156,6 +162,11 @@ pub trait Instance: Send {
     /// The last good state, which later turns leave as it is. It shares that clone, and runs none of
     /// the game's own code.
     fn freeze(&self) -> Arc<dyn Frozen>;
+
+    /// The tags of the live state, as [`Tags`](super::tags::Tags) collects them.
+    fn tags(&self) -> Result<Vec<u8>, String> {
+        Ok(Vec::new())
+    }
 
     /// Appends the bytes of the group that this client is in. Clients of one group have the same view.
     fn group(&self, _session: SessionId, _client: &Client, _out: &mut Vec<u8>) {}

@@ -33,7 +33,11 @@ message!(Listed, "decant.listed");
 impl ListKind {
     /// The operator's request that answers it.
     pub fn request(&self) -> ListRequest {
-        ListRequest { from: ActorId(self.from), ..ListRequest::default() }
+        ListRequest {
+            from: ActorId(self.from),
+            kind: Some(self.kind.clone()),
+            ..ListRequest::default()
+        }
     }
 
     /// Its answer, unless the page lacks a node or an address that a later try may have.

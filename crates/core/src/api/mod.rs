@@ -27,6 +27,7 @@ pub mod operator;
 pub mod orders;
 pub mod quoting;
 pub mod strangers;
+pub mod tags;
 pub mod trust;
 pub mod tuning;
 pub mod views;

@@ -15,6 +15,7 @@ use super::config::Identity;
 use super::door::DoorId;
 use super::observed::{ActorUse, Times};
 use super::orders::Order;
+use super::tags::{Found, Query};
 use super::warning::Warning;
 use crate::ids::{AddressKey, Generation, MoveId, NodeId, Range};
 use crate::time::WallTime;
@@ -52,6 +53,8 @@ pub enum Command {
     Stop { within_ms: u64 },
     /// Replies with an [`ActorPage`] of one shard. If that is another node's, the page names it.
     ListActors(ListRequest),
+    /// Replies with the actors of the whole cluster that were [`Found`].
+    Find(Query),
     /// Replies with [`ActorDetails`]. It neither creates nor wakes the actor.
     ShowActor(ActorName),
     /// The same for a test, at once, and with the turns that a real-time actor may yet take back.
@@ -131,6 +134,7 @@ pub enum Reply {
     Backup(BackupStatus),
     Loss(Loss),
     Actors(ActorPage),
+    Found(Found),
     Actor(Box<ActorDetails>),
     Connections(ConnectionList),
     /// How many milliseconds ago this node sent the last ping that the other has answered, if any.
@@ -212,6 +216,12 @@ pub enum Refusal {
     ActorExists,
     #[error("{0}")]
     BadImport(String),
+    #[error("{0}")]
+    BadQuery(String),
+    #[error("this node has too many queries under way; try again")]
+    TooManyQueries,
+    #[error("queries need the newest version of Decant; run `decant upgrade finish`")]
+    UpgradeIsUnfinished,
     #[error("hold points are for tests; set hold_points = true to use them")]
     HoldPointsOff,
     #[error(

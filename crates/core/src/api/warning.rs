@@ -23,6 +23,8 @@ pub enum Warning {
     CrashWouldHalt { actor: ActorId, why: Halt },
     #[error("{actor} goes back to what its log has, and runs its other turns again: {why}")]
     TakenBack { actor: Address, why: Halt },
+    #[error("no query finds {actor}, since {why}")]
+    Untagged { actor: Address, why: String },
     #[error("parked at {actor}: {input}")]
     Parked { actor: Address, input: String },
     #[error(

@@ -106,8 +106,9 @@ impl BackupSoFar {
         is_last: bool,
     ) -> Result<Self, DataError> {
         for Parcel { actor, place, image, entries } in batch.into_values() {
-            let (mut bytes, mut wake) =
-                (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
+            let (mut wake, label) =
+                place.map_or((Wake::Now, Default::default()), |it| (it.wake, it.label));
+            let mut bytes = image.unwrap_or_default();
             bytes.append(entries);
             let mut is_tombstone = matches!(wake, Wake::ToForget(_));
             // The image of a sleeping actor is fit for a backup as it is.
@@ -133,7 +134,7 @@ impl BackupSoFar {
                 }
             }
             bytes.push(interruption());
-            let place = self.packer.add(Item { actor, kept: None, bytes, wake });
+            let place = self.packer.add(Item { actor, kept: None, bytes, wake, label });
             encode_into(&mut self.records, &Record::Stored(actor, place));
             self.part.actors += u64::from(!is_tombstone);
         }

@@ -70,7 +70,9 @@ pub(crate) struct Checkpoints {
     covered_until: Instant,
     /// The objects of the last index, with their sizes.
     index: Vec<(ObjectId, usize)>,
-    /// Whether the store has lost some of those, so that the next index must do without them.
+    /// When the first of those was cut.
+    whole_at: Instant,
+    /// Whether the next index must do without them, since the store has lost some or they are due to be erased.
     is_index_lost: bool,
     under_way: Option<UnderWay>,
     references: References,
@@ -123,6 +125,10 @@ impl Checkpoints {
         host: Unstored,
         wanted_from: Option<Index>,
     ) -> bool {
+        // They may have the tags of an actor that was deleted since.
+        self.is_index_lost |= self.index.len() > 1
+            && self.under_way.is_none()
+            && cx.is_past(self.whole_at + cx.config.erase_within / 4);
         let is_due = host.awaited_bytes > cx.config.idle_bytes()
             || host.is_starved
             || log.nears_its_limit(cx)
@@ -175,7 +181,9 @@ impl Checkpoints {
         let is_whole = catalogs.is_some();
         let has_changes = hosts > 0 || is_whole || !self.changes.is_empty();
         (self.last_cut, self.due_since) = (cx.now.instant, None);
-        self.is_index_lost &= !is_whole;
+        if is_whole {
+            (self.is_index_lost, self.whole_at) = (false, cx.now.instant);
+        }
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let checkpoint = log.next_checkpoint();
         let index = ObjectId { written, writer: cx.me.id, checkpoint, part: 0 };
@@ -310,7 +318,7 @@ mod tests {
         let index = ObjectId { written: 0, writer: NodeId(1), checkpoint: 1, part: 0 };
         let item = |(id, wake)| {
             let bytes = bytes::Bytes::from_static(b"state").into();
-            Item { actor: ActorId(id), kept: None, bytes, wake }
+            Item { wake, ..Item::new(ActorId(id), None, bytes) }
         };
         let items = [(1, Wake::Never), (2, Wake::Now), (3, Wake::Never), (4, Wake::Now)].map(item);
         let packed = pack(index, Vec::new(), items.into(), Base::Changes(Vec::new()));

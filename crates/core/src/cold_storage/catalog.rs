@@ -1,25 +1,31 @@
 //! Where the store has each of a node's actors. This is all that a sleeping actor costs in memory:
-//! about 30 bytes, and an entry in a map if it has a timer or parked inputs.
+//! about 30 bytes, and an entry in a map if it has a timer, parked inputs or tags.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
+use decant_data::Map;
+
 use crate::api::tuning::memory::ROW_BYTES;
 use crate::api::tuning::snapshots::{ROWS_PER_GROWTH, ROWS_PER_PAGE};
 use crate::ids::{ActorId, Range};
-use crate::object_layout::{Extent, ObjectId, Place, Wake};
+use crate::object_layout::{Class, Extent, Label, ObjectId, Place, Wake};
+use crate::version::{Since, Version};
 
 /// Marks a row's `object` if the actor was awake.
 const AWAKE: u32 = 1 << 31;
 
 #[derive(Debug, Clone, Copy)]
-#[repr(C, packed(4))]
+#[repr(C, packed(2))]
 struct Row {
     actor: ActorId,
     /// A position in [`Objects::by_number`].
     object: u32,
     offset: u32,
     len: u32,
+    /// A position in [`Classes`].
+    class: u16,
 }
 
 /// Cloning it shares the pages, so a worker can write out a copy while the node goes on.
@@ -30,7 +36,34 @@ pub(crate) struct Catalog {
     len: usize,
     more: BTreeMap<ActorId, Vec<Extent>>,
     sleeps: BTreeMap<ActorId, Wake>,
+    /// Cloning shares this too.
+    tags: Map<u128, Bytes>,
     objects: Objects,
+    classes: Classes,
+}
+
+/// The classes of the rows, each with how many rows have it. That of an awake actor has none.
+#[derive(Debug, Clone, Default)]
+struct Classes(Vec<(Option<Class>, usize)>);
+
+impl Classes {
+    fn add(&mut self, class: Option<Class>) -> u16 {
+        let known = self.0.iter().position(|it| it.0 == class);
+        let place = known.or_else(|| self.0.iter().position(|it| it.1 == 0)).unwrap_or_else(|| {
+            self.0.push((class, 0));
+            self.0.len() - 1
+        });
+        self.0[place] = (class, self.0[place].1 + 1);
+        place.try_into().expect("no game has so many kinds")
+    }
+
+    fn of(&self, row: &Row) -> Option<Class> {
+        self.0[usize::from(row.class)].0
+    }
+
+    fn subtract(&mut self, row: &Row) {
+        self.0[usize::from(row.class)].1 -= 1;
+    }
 }
 
 /// The objects that rows point into.
@@ -65,6 +98,15 @@ impl Catalog {
         self.rows(range).map(|row| (row.actor, self.place(row)))
     }
 
+    /// Each actor in `range`, with its class unless it is awake.
+    pub(crate) fn classes(&self, range: Range) -> impl Iterator<Item = (ActorId, Option<Class>)> {
+        self.rows(range).map(|row| (row.actor, self.classes.of(row)))
+    }
+
+    pub(crate) fn sleeping_classes(&self) -> impl Iterator<Item = Class> {
+        self.classes.0.iter().filter_map(|(class, rows)| class.filter(|_| *rows > 0))
+    }
+
     pub(crate) fn count(&self, range: Range) -> usize {
         self.slices(range).map(<[Row]>::len).sum()
     }
@@ -81,11 +123,7 @@ impl Catalog {
 
     pub(crate) fn insert(&mut self, actor: ActorId, place: Place) {
         let Place { first: Extent { offset, len, .. }, wake, .. } = place;
-        let page = self.pages.range_mut(..=actor).next_back().map(|(_, page)| page);
-        let old = page.and_then(|page| {
-            let at = page.binary_search_by_key(&actor, |row| row.actor).ok()?;
-            Some(&mut Arc::make_mut(page)[at])
-        });
+        let old = row_mut(&mut self.pages, actor);
         let old_more = match place.more.is_empty() {
             true => self.more.remove(&actor),
             false => self.more.insert(actor, place.more.clone()),
@@ -102,10 +140,25 @@ impl Catalog {
         }
         let (number, _) = self.objects.in_use[&place.first.object];
         let object = if wake == Wake::Now { number | AWAKE } else { number };
-        let row = Row { actor, object, offset, len };
+        let label = place.label.get().filter(|_| wake != Wake::Now);
+        match label.filter(|it| !it.tags.is_empty()) {
+            Some(label) => _ = self.tags.insert(actor.0, label.tags.clone()),
+            None => _ = self.tags.remove(&actor.0),
+        }
+        let class = (wake != Wake::Now).then(|| label.map(|it| it.class).unwrap_or_default());
+        let row = Row { actor, object, offset, len, class: self.classes.add(class) };
         match old {
-            Some(old) => *old = row,
+            Some(old) => self.classes.subtract(&std::mem::replace(old, row)),
             None => self.add_row(row),
+        }
+    }
+
+    /// Notes that the actor has woken and got another label, so that its row's no longer counts.
+    pub(crate) fn void_label(&mut self, actor: ActorId) {
+        if let Some(row) = row_mut(&mut self.pages, actor) {
+            self.classes.subtract(row);
+            row.class = self.classes.add(None);
+            self.tags.remove(&actor.0);
         }
     }
 
@@ -133,6 +186,8 @@ impl Catalog {
             let rows = Arc::make_mut(&mut page);
             for row in rows.drain(span(rows, range)) {
                 self.objects.subtract(self.objects.extent(&row));
+                self.classes.subtract(&row);
+                self.tags.remove(&{ row.actor }.0);
                 self.len -= 1;
             }
             rows.shrink_to(rows.len() + ROWS_PER_GROWTH);
@@ -166,8 +221,19 @@ impl Catalog {
         let asleep = || self.sleeps.get(&actor).copied().unwrap_or(Wake::Never);
         let wake = if row.object & AWAKE != 0 { Wake::Now } else { asleep() };
         let more = self.more.get(&actor).cloned().unwrap_or_default();
-        Place { first: self.objects.extent(row), more, wake }
+        // The label was read or made under a version that has it.
+        let label = self.classes.of(row).filter(|it| *it != Class::default()).map(|class| {
+            let tags = self.tags.get(&actor.0).cloned().unwrap_or_default();
+            Since::new(Version::NEWEST, Label { class, tags })
+        });
+        Place { first: self.objects.extent(row), more, wake, label: label.unwrap_or_default() }
     }
+}
+
+fn row_mut(pages: &mut BTreeMap<ActorId, Arc<Vec<Row>>>, actor: ActorId) -> Option<&mut Row> {
+    let (_, page) = pages.range_mut(..=actor).next_back()?;
+    let at = page.binary_search_by_key(&actor, |row| row.actor).ok()?;
+    Some(&mut Arc::make_mut(page)[at])
 }
 
 /// The positions of the rows that are in `range`.
@@ -218,10 +284,13 @@ mod tests {
             Extent { object, offset: random.u32(..), len: random.u32(1..100) }
         };
         let (first, more) = (extent(), vec![extent()]);
+        let class = Class::of(&random.u8(..5).to_string());
+        let label = Label { class, tags: vec![random.u8(..); random.usize(..2)].into() };
+        let label = Since::new(Version(random.u32(19..=20)), label);
         match random.u8(..3) {
-            0 => Place { first, more, wake: Wake::Now },
-            1 => Place { first, more: Vec::new(), wake: Wake::Later(Default::default()) },
-            _ => Place { first, more: Vec::new(), wake: Wake::Never },
+            0 => Place { first, more, wake: Wake::Now, label: Since::default() },
+            1 => Place { first, more: Vec::new(), wake: Wake::Later(Default::default()), label },
+            _ => Place { first, more: Vec::new(), wake: Wake::Never, label },
         }
     }
 

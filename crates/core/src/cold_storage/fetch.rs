@@ -151,8 +151,8 @@ impl Fetcher {
         });
         let readable = self.unreadable.advance(cx, |cx, one, reply| deliver(cx, vec![one], reply));
         self.unasked.extend(readable);
-        // An actor waits for an object that stays unreadable, but a backup fails, and a log's reading goes on.
-        let given_up = if matches!(errand, Errand::Backup | Errand::Folding) {
+        // An actor waits for an object that stays unreadable, but a backup fails, and the others go on without it.
+        let given_up = if matches!(errand, Errand::Backup | Errand::Folding | Errand::Labels) {
             self.unreadable.give_up()
         } else {
             Vec::new()

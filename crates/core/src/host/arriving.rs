@@ -111,6 +111,7 @@ impl Host {
     pub(super) fn follow(&mut self, id: ActorId, entries: Bytes) {
         let arrival = self.moves.arrival_mut(id).expect("a shard opens only when all is logged");
         arrival.follow(&mut self.actors, id, entries);
+        self.storage.index.doubt(id);
         self.actors.weigh(id);
     }
 

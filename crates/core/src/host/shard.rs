@@ -266,6 +266,11 @@ impl Shards {
         self.0.iter()
     }
 
+    pub(super) fn overlapping(&self, range: Range) -> impl Iterator<Item = &Shard> {
+        let later = self.0[self.place_of(range.first)..].iter();
+        later.take_while(move |shard| shard.record.range.overlaps(range))
+    }
+
     pub(super) fn get(&self, actor: ActorId) -> Option<&Shard> {
         self.0.get(self.place_of(actor)).filter(|shard| shard.record.range.contains(actor))
     }

@@ -282,6 +282,7 @@ impl Host {
         let slot = self.actors.get_mut(id).expect("it was visited");
         slot.usage.note_time_behind(cx.now.instant.since(report.handed_out_at));
         slot.remedy_waits = report.remedy_waits;
+        self.storage.take_label(cx, (id, slot), report.label.take());
         slot.is_urgent = report.has_clients || (slot.is_urgent && slot.has_work());
         if report.was_treated {
             let slot = self.actors.get_mut(id).expect("it was visited");
@@ -349,6 +350,7 @@ impl Host {
             slot.snapshot_job = SnapshotJob::Failed;
         }
         self.take_summary(cx, (id, job), None);
+        self.storage.labelling.end_reading(job);
         self.give_up(job);
     }
 

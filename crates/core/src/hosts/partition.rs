@@ -20,7 +20,9 @@ use crate::log::{ChunkNumber, Commit, LogStatus, Record};
 use crate::mail::{Envelope, IdleChannel, Mail, SessionMail};
 use crate::object_layout::{ObjectId, Place};
 use crate::peer::handoff::{Offer, ToSource, ToTarget};
+use crate::peer::search::Ask;
 use crate::peer::{Round, Traffic};
+use crate::version::Gate;
 
 pub(super) enum Input {
     Mail(Envelope),
@@ -103,6 +105,8 @@ pub(crate) enum HostOrder {
     Survey(Ticket),
     HoldPoint(Option<Phase>),
     List(Ticket, ListRequest),
+    /// Answer this node's query, for the shards that run here.
+    Find(NodeId, Gate<20>, Box<Ask>),
     Show(Ticket, ActorName),
     Peek(Ticket, ActorName),
     Treat(Ticket, ActorName, Arc<OrderedRemedy>),
@@ -249,6 +253,7 @@ impl Partition {
             }
             HostOrder::HoldPoint(phase) => handoffs.holds.set(phase),
             HostOrder::List(ticket, request) => host.list(cx, ticket, request),
+            HostOrder::Find(from, gate, ask) => host.find(cx, log, (from, gate), &ask),
             HostOrder::Show(ticket, actor) => host.show(cx, ticket, &actor),
             HostOrder::Peek(ticket, actor) => host.peek_at(cx, ticket, &actor),
             HostOrder::Treat(ticket, actor, remedy) => host.treat(cx, ticket, &actor, remedy),
@@ -267,6 +272,10 @@ impl Partition {
             JobResult::Fetch(Errand::Look(ticket), fetched) => {
                 host.take_fetched_for_look(cx, ticket, fetched)
             }
+            JobResult::Fetch(Errand::Labels, fetched) => {
+                host.storage.labelling.take_fetched(fetched)
+            }
+            JobResult::Labels(labels) => host.take_labels(cx, log, job, labels),
             JobResult::Inspection(ticket, found) => host.take_inspected(cx, ticket, *found),
             JobResult::Trial(ticket, verdict) => host.take_trial(ticket, verdict),
             _ => unreachable!("a host starts no other job"),

@@ -79,6 +79,10 @@ impl Node {
                 self.hosts.order(cx, HostOrder::List(ticket, request));
                 return Ok(None);
             }
+            Command::Find(query) => {
+                self.searches.begin(cx, &self.hosts.setup().taggings, ticket, query)?;
+                return Ok(None);
+            }
             Command::ShowActor(actor) => {
                 self.hosts.order(cx, HostOrder::Show(ticket, actor));
                 return Ok(None);

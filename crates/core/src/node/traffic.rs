@@ -16,6 +16,7 @@ use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
 use crate::peer::partition::{Instruction, Question};
+use crate::peer::search::SearchMessage;
 use crate::peer::store::{GarbageMessage, GarbageQuestion};
 use crate::peer::{Announcement, PeerMessage, Traffic};
 use crate::time::Instant;
@@ -175,6 +176,12 @@ impl Node {
             Traffic::Detour(_) => unreachable!("it comes only from peers"),
             Traffic::Relay(message) => self.relays.handle(cx, from, message),
             Traffic::Borrow(message) => self.borrowing.handle(cx, from, message),
+            Traffic::Search(gate, SearchMessage::Ask(ask)) => {
+                hosts.order(cx, HostOrder::Find(from, gate, ask))
+            }
+            Traffic::Search(_, SearchMessage::Answer(answer)) => {
+                self.searches.take_answer(cx, from, *answer)
+            }
             Traffic::Proof(message) => self.proof.handle(cx, from, message),
             Traffic::Liveness(message) => {
                 if let LivenessMessage::Pong(_, gossip) = &message {

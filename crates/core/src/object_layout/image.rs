@@ -227,12 +227,12 @@ impl Image {
 
     /// What to upload so that the store has all of it. As a rule that is only the new entries. If there would
     /// be too many extents, the last ones go with them, as far back as each is no larger than all that follows it.
-    pub(crate) fn begin_upload(&mut self, actor: ActorId, wake: Wake) -> Item {
+    pub(crate) fn begin_upload(&mut self, actor: ActorId) -> Item {
         let end = self.entry_bytes();
         self.uploading = Some(end);
         let Some(Stored { place, len, own_extents, .. }) = &self.stored else {
             let (snapshot, entries) = self.contents().expect("what isn't stored is in memory");
-            return Item { actor, kept: None, bytes: snapshot.encode(entries), wake };
+            return Item::new(actor, None, snapshot.encode(entries));
         };
         let (mut kept, mut from) = (place.clone(), *len);
         let is_full = kept.more.len() + 1 >= MOST_EXTENTS;
@@ -241,7 +241,7 @@ impl Image {
             let Some(last) = kept.more.pop_if(is_small) else { break };
             from -= payload_of(&last);
         }
-        Item { actor, kept: Some(kept), bytes: self.entries_from(from), wake }
+        Item::new(actor, Some(kept), self.entries_from(from))
     }
 
     /// Notes where the upload went. Returns false if the image has been replaced meanwhile.
@@ -260,7 +260,8 @@ impl Image {
 
     /// All of it, for a node that should have it in memory as this one does.
     pub(crate) fn parcel(&mut self, actor: ActorId) -> Parcel {
-        let place = self.stored.as_ref().map(|it| Place { wake: Wake::Now, ..it.place.clone() });
+        let (wake, label) = (Wake::Now, Default::default());
+        let place = self.stored.as_ref().map(|it| Place { wake, label, ..it.place.clone() });
         let (first, entries) = self.entries_cut_at(self.stored.as_ref().map_or(!0, |it| it.len));
         let image = self.snapshot.as_ref().map(|snapshot| snapshot.encode(first));
         Parcel { actor, place, image, entries }
@@ -288,7 +289,7 @@ mod tests {
             let checkpoint = self.0.len() as u32;
             let mut packer =
                 Packer::after(ObjectId { written: 0, writer: NodeId(1), checkpoint, part: 0 });
-            let place = packer.add(image.begin_upload(ACTOR, Wake::Now));
+            let place = packer.add(image.begin_upload(ACTOR));
             self.0.push(packer.objects.remove(0).into_parts().concat().into());
             assert!(image.finish_upload(&place) && place.extents().count() <= MOST_EXTENTS);
             place

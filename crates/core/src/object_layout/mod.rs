@@ -2,9 +2,11 @@
 //! each then has. Workers handle these too, so nothing here knows of the node.
 
 mod image;
+mod label;
 mod pack;
 mod place;
 
 pub(crate) use image::{Image, Parcel, Snapshot};
+pub(crate) use label::{Class, Label, Taggings};
 pub(crate) use pack::{CHECKSUM_BYTES, Item, Object, Packer, unseal};
 pub(crate) use place::{Extent, ObjectId, PREFIX, Place, Sleep, Wake};

@@ -3,11 +3,12 @@
 use bytes::{Buf, Bytes};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use super::{Extent, ObjectId, Place, Wake};
+use super::{Extent, Label, ObjectId, Place, Wake};
 use crate::api::objects::ObjectRequest;
 use crate::api::tuning::objects::{COPIED_BYTES, OBJECT_BYTES};
 use crate::encoding::Rope;
 use crate::ids::ActorId;
+use crate::version::Since;
 
 pub(crate) const CHECKSUM_BYTES: usize = 8;
 
@@ -19,6 +20,14 @@ pub(crate) struct Item {
     pub(crate) kept: Option<Place>,
     pub(crate) bytes: Rope,
     pub(crate) wake: Wake,
+    pub(crate) label: Since<20, Label>,
+}
+
+impl Item {
+    /// That of an actor that is awake.
+    pub(crate) fn new(actor: ActorId, kept: Option<Place>, bytes: Rope) -> Self {
+        Self { actor, kept, bytes, wake: Wake::Now, label: Since::default() }
+    }
 }
 
 #[derive(Debug)]
@@ -93,7 +102,7 @@ impl Packer {
         self.is_open = false;
     }
 
-    pub(crate) fn add(&mut self, Item { actor, kept, bytes, wake }: Item) -> Place {
+    pub(crate) fn add(&mut self, Item { actor, kept, bytes, wake, label }: Item) -> Place {
         let has_room = |object: &Object| object.len + bytes.len() <= OBJECT_BYTES;
         if !(self.is_open && self.objects.last().is_some_and(has_room)) {
             self.is_open = true;
@@ -102,9 +111,9 @@ impl Packer {
         }
         let extent = self.objects.last_mut().expect("one was just added").seal(actor, &bytes);
         let Some(Place { first, mut more, .. }) = kept else {
-            return Place { first: extent, more: Vec::new(), wake };
+            return Place { first: extent, more: Vec::new(), wake, label };
         };
         more.push(extent);
-        Place { first, more, wake }
+        Place { first, more, wake, label }
     }
 }

@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Label;
 use crate::ids::NodeId;
 use crate::time::WallTime;
+use crate::version::Since;
 
 /// The prefix of every object's key.
 pub(crate) const PREFIX: &str = "snapshots/";
@@ -72,6 +74,8 @@ pub(crate) struct Place {
     /// Later entries. An actor that sleeps has none.
     pub(crate) more: Vec<Extent>,
     pub(crate) wake: Wake,
+    /// A sleeper's label. That of an awake actor would soon be outdated.
+    pub(crate) label: Since<20, Label>,
 }
 
 impl Place {

@@ -72,12 +72,12 @@ impl Tails {
 /// Each tail comes with the length of its snapshot, which must lie in one extent.
 fn pack(name: ObjectId, tails: Vec<(Item, usize)>) -> Packed {
     let (mut packer, mut places) = (Packer::after(name), Vec::new());
-    for (Item { actor, kept, mut bytes, wake }, snapshot_bytes) in tails {
+    for (Item { actor, kept, mut bytes, .. }, snapshot_bytes) in tails {
         let first = bytes.split_to(OBJECT_BYTES.max(snapshot_bytes));
-        let mut place = packer.add(Item { actor, kept, bytes: first, wake });
+        let mut place = packer.add(Item::new(actor, kept, first));
         while !bytes.is_empty() {
             let more = bytes.split_to(OBJECT_BYTES);
-            place = packer.add(Item { actor, kept: Some(place), bytes: more, wake });
+            place = packer.add(Item::new(actor, Some(place), more));
         }
         places.push((actor, place));
     }

@@ -7,6 +7,7 @@
 //! A final failure is kept as an answer is. So a try that was held up on its way can't run once its caller has been
 //! told of such a failure.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use decant_core::api::calls::{
 };
 use decant_core::api::game::has_run;
 use decant_core::api::once::{self, ONCE};
+use decant_core::api::operator::Refusal;
 use decant_core::api::tuning::calls::{
     ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DEDUPLICATOR_SWEEP, PLAYER_RECEIPT_BYTES,
     RECEIPT_BYTES, RECEIPTS_KEPT, RECEIPTS_LEEWAY, RUNNING_KEY_COUNTS_FOR,
@@ -25,8 +27,8 @@ use decant_data::data;
 use decant_wire::typed;
 
 use crate::{
-    Actor, Address, Asker, Client, Code, Context, Failure, Handle, HandleLater, Inbox, Map, Missed,
-    Sender, SessionId, Set, message,
+    Actor, Address, Asker, Client, Code, Context, Failure, Handle, HandleAnswer, HandleLater,
+    Inbox, Map, Message, Missed, Query, Sender, SessionId, Set, message,
 };
 
 #[data(retired = "overtaking", retired = "swept_at")]
@@ -104,6 +106,14 @@ enum Waiting {
     Receipt(String),
 }
 
+/// The body of a call that is a [`Query`].
+#[data]
+struct Wanted {
+    tags: BTreeMap<String, Vec<String>>,
+    limit: Option<u32>,
+    from: Option<String>,
+}
+
 #[data]
 struct Sweep;
 message!(Sweep, "sweep");
@@ -115,7 +125,7 @@ impl Actor for Deduplicator {
     const KIND: &str = DEDUPLICATOR;
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Call>().internal::<Look>().internal::<Sweep>();
+        inbox.public::<Call>().internal::<Look>().internal::<Sweep>().answer::<Query>();
         inbox.untyped_answer(FOUND, |deduplicator, answer, then, cx| {
             let found = answer.map(|it| typed::decode_whole(it).expect("a deduplicator wrote it"));
             deduplicator.take_found(
@@ -163,6 +173,15 @@ impl Actor for Deduplicator {
 
 impl HandleLater<Call> for Deduplicator {
     fn handle_later(&mut self, call: Call, asker: Asker<Call>, cx: &mut Context<Self>) {
+        if call.name == Query::NAME {
+            return match query_of(&call, cx) {
+                Ok(query) => {
+                    self.under_way += 1;
+                    cx.find(query, asker);
+                }
+                Err(why) => cx.answer(asker, Outcome::Failed(why)),
+            };
+        }
         if call.key.as_ref().is_some_and(|key| self.receipts.contains_key(&as_second_call(key))) {
             return cx.answer(asker, Outcome::KeyIsTaken);
         }
@@ -191,6 +210,33 @@ impl HandleLater<Call> for Deduplicator {
             },
         };
         cx.answer(asker, outcome.unwrap_or_else(Outcome::Failed));
+    }
+}
+
+/// A query changes nothing, so its key is not kept.
+fn query_of(call: &Call, cx: &Context<Deduplicator>) -> Result<Query, Failure> {
+    if !cx.client().is_some_and(|it| it.backend) {
+        return Err(Failure::new(Code::Denied, "only a backend may find actors"));
+    }
+    // The release before couldn't carry its effect out.
+    cx.version.gate::<20>().ok_or_else(|| try_again(Refusal::UpgradeIsUnfinished))?;
+    let Wanted { tags, limit, from } = typed::decode_whole(&call.body)
+        .map_err(|why| Failure::new(Code::Malformed, format!("this is no query: {why:.200}")))?;
+    let all = Query::of(call.to.kind());
+    Ok(Query { tags, limit: limit.unwrap_or(all.limit), from, ..all })
+}
+
+impl HandleAnswer<Query> for Deduplicator {
+    type Then = Asker<Call>;
+
+    fn handle_answer(
+        &mut self,
+        found: Result<crate::Found, Failure>,
+        asker: Asker<Call>,
+        cx: &mut Context<Self>,
+    ) {
+        let body = found.map(|it| typed::encode(&it).expect("it is plain data"));
+        self.take_answer(body.as_ref(), Waiting::Caller(asker), cx);
     }
 }
 

@@ -5,12 +5,14 @@ use decant_core::api::{
     access::Refused,
     calls::{Call, IdempotencyKey, Outcome, deduplicator_of},
     client::ClientEvent,
+    tags::Query,
     tuning::calls::MAX_KEY_BYTES,
 };
 use decant_core::ids::ConnectionId;
 use decant_edge::call::{failure_response, response};
 use decant_wire::{
     Address, Channel, ClientFrame, Code, Delivery, DoorFrame, Failure, TraceContext, json, typed,
+    typed::Message as _,
 };
 use percent_encoding::percent_decode_str;
 use xxhash_rust::xxh3::Xxh3;
@@ -18,6 +20,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::logins::Refusal;
 
 const PATH: &str = "/v1/call/";
+const FIND: &str = "/v1/find/";
 const TRY_AGAIN: &str = "503 Service Unavailable\r\nRetry-After: 1";
 const CHANNEL: Channel = Channel(0);
 
@@ -83,7 +86,12 @@ impl<'a> Request<'a> {
         connection: ConnectionId,
     ) -> Result<[ClientEvent; 2], Refusal> {
         let ClientEvent::Opened { grant, .. } = &mut opened else { unreachable!("a hello opens") };
-        if !grant.covers(&self.to) {
+        // A query is about every actor of its kind.
+        let all = format!("{}/", self.to.kind());
+        let covers_all = |it: &String| it.strip_suffix('*').is_some_and(|it| all.starts_with(it));
+        if !grant.covers(&self.to)
+            || (self.name == Query::NAME && !grant.actors.iter().any(covers_all))
+        {
             let why = Failure::new(Code::Denied, format!("the token doesn't cover {}", self.to));
             return Err((Refused::NotCovered, why));
         }
@@ -122,15 +130,20 @@ impl<'a> Request<'a> {
     }
 }
 
-/// The actor and the message's name, from `/v1/call/KIND/KEY/MESSAGE`.
+/// The actor and the message's name, from `/v1/call/KIND/KEY/MESSAGE` or `/v1/find/KIND`.
 fn target_of(path: &str) -> Result<(Address, String), Refusal> {
     if path.contains('?') {
         return Err(bad(Code::Malformed, "a call has no query; put its fields in the body"));
     }
     let wrong = || bad(Code::Unknown, format!("a call's path is {PATH}KIND/KEY/MESSAGE"));
+    let decode = |text| percent_decode_str(text).decode_utf8().map_err(|_| wrong());
+    if let Some(kind) = path.strip_prefix(FIND) {
+        let kind = decode(kind)?;
+        let any = if kind.starts_with('/') { "*/*/*" } else { "*" };
+        return Ok((Address::new(&kind, any).map_err(|_| wrong())?, Query::NAME.into()));
+    }
     let (actor, name) =
         path.strip_prefix(PATH).and_then(|it| it.rsplit_once('/')).ok_or_else(wrong)?;
-    let decode = |text| percent_decode_str(text).decode_utf8().map_err(|_| wrong());
     let actor = decode(actor)?.parse().map_err(|_| wrong())?;
     Ok((actor, decode(name)?.into()))
 }

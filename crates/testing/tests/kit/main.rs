@@ -16,6 +16,7 @@ mod rewinds;
 mod rosters;
 mod runtime;
 mod state;
+mod tags;
 mod timers;
 mod values;
 mod views;

@@ -50,9 +50,19 @@ pub(crate) fn post(
     more: &str,
     body: &str,
 ) -> Result<(u16, Value)> {
+    post_to(cluster, token, &format!("call/{path}"), more, body)
+}
+
+pub(crate) fn post_to(
+    cluster: &Cluster,
+    token: &str,
+    path: &str,
+    more: &str,
+    body: &str,
+) -> Result<(u16, Value)> {
     let length = body.len();
     let head = format!("Authorization: Bearer {token}\r\n{more}Content-Length: {length}");
-    exchange(cluster, format!("POST /v1/call/{path} HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes())
+    exchange(cluster, format!("POST /v1/{path} HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes())
 }
 
 #[test]

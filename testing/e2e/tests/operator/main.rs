@@ -27,6 +27,7 @@ mod salvage;
 mod shapes;
 mod status;
 mod storage;
+mod tags;
 mod timers;
 mod traces;
 mod turns;

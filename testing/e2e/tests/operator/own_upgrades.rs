@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use decant::Actor;
 use decant_core::api::operator::{Command as Order, Reply};
 use decant_core::version::Version;
 use decant_harness::{
@@ -17,13 +18,14 @@ use decant_harness::{
     cluster::{Cluster, Disk, NetworkKind, Plan},
     crowd::Crowd,
     eventually,
-    ledger::{Account, Enter},
+    ledger::{Account, Enter, Ledger},
     raw::RawClient,
 };
 
 use crate::backups::url;
 use crate::command::{Exits, decant, decant_of, has};
 use crate::recovery::{recover, start_an_empty_etcd};
+use crate::{data::import, tags::listed};
 
 const GAME: &str = "ledger";
 
@@ -132,7 +134,7 @@ fn decant_rolls_forward_back_and_forward_with_a_kill_and_finishes() -> Result<()
     let plan =
         Plan { network, decant: link, forwarders: 0, keeps_cordons: true, ..Plan::new(&old.node) };
     let plan = Plan { arguments: vec![GAME.into()], ..plan };
-    let cluster = &Cluster::launch(plan.with(&[old.setting]))?;
+    let cluster = &Cluster::launch(plan.with(&[old.setting, crate::HASTE[0]]))?;
     if cluster.skips_without_root() {
         return Ok(());
     }
@@ -145,12 +147,21 @@ fn decant_rolls_forward_back_and_forward_with_a_kill_and_finishes() -> Result<()
     let (before, after) = (Version::OLDEST, Version::NEWEST);
     let status = || decant(cluster, "status").exits_with(0);
 
+    // The old build stores this one without a label.
+    let sleeper = r#"{"actor": "ledger/sleeper", "version": 1, "state": {"accounts": {}}}"#;
+    import(cluster, "", sleeper)?.exits_with(0)?;
+    crate::actors::await_sleep(cluster, &Ledger::at("sleeper"))?;
+    let find_empty = "--kind ledger --where accounts=0";
+
     new.roll(cluster, "--all", true)?;
     plain.iter_mut().try_for_each(Plain::write)?;
     has(&status()?, &format!("{before}; all builds are ready for {after}"))?;
+    has(&decant(cluster, &format!("actor list {find_empty}")).exits_with(5)?, "upgrade finish")?;
     old.roll(cluster, "--all", true)?;
     plain.iter_mut().try_for_each(Plain::write)?;
     ensure!(decant(cluster, "upgrade finish --json").json(0)?["to"] == before.0);
+
+    ensure!(eventually(|| listed(cluster, "--kind ledger"))?.contains("ledger/sleeper"));
 
     // A new node is killed, and the old build starts on its disk.
     new.roll(cluster, "n1 n2", false)?;
@@ -172,6 +183,12 @@ fn decant_rolls_forward_back_and_forward_with_a_kill_and_finishes() -> Result<()
     // Sockets and actors move in the new version's layouts, and the old build is barred.
     cluster.drain("n3")?;
     ensure!(cluster.status("n3")?.counters.sockets_moved > 0, "no socket has moved");
+    // So do queries, and the labels of sleepers.
+    ensure!(eventually(|| listed(cluster, find_empty))?.contains("ledger/sleeper"));
+    ensure!(
+        eventually(|| listed(cluster, "--kind ledger --where accounts=1"))?
+            .contains("ledger/plain-0")
+    );
     cluster.switch_off("n3", Disk::Kept)?;
     old.start_node(cluster, "n3")?;
     let forwarder = cluster.take_forwarder(&old.start_forwarder(cluster)?)?;

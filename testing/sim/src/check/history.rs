@@ -328,6 +328,21 @@ impl History {
         std::iter::successors(Some(later), |id| self.turns[id].parent).any(|id| id == turn)
     }
 
+    /// The same, or whether it is of an earlier life.
+    pub(crate) fn may_follow(&self, turn: TurnId, later: TurnId) -> bool {
+        self.get(turn).life < self.get(later).life || self.leads_to(turn, later)
+    }
+
+    /// This turn, and all of its actor that may have followed it.
+    pub(crate) fn all_from(&self, turn: TurnId) -> impl Iterator<Item = TurnId> {
+        let first = self.get(turn);
+        let own = self
+            .turns
+            .iter()
+            .filter(move |(_, it)| it.actor == first.actor && it.time >= first.time);
+        own.map(|(id, _)| *id).filter(move |id| self.may_follow(turn, *id))
+    }
+
     pub(crate) fn has_seen(&self, stamp: Stamp) -> bool {
         matches!(stamp, Stamp::Turn(id, _) if self.turns[&id].seen)
     }

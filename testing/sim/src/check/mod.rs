@@ -39,6 +39,8 @@ pub enum Promise {
     Rewinds,
     /// A mirror is always a view that its actor made for this client, and comes to show the last turn.
     Views,
+    /// A query shows only turns that last, and all that were seen before it.
+    Queries,
     /// The object store keeps all that is needed, and in the end little else.
     Garbage,
     /// No actor halts, except for want of its version of the game or of a damaged object.

@@ -206,7 +206,9 @@ impl World {
             terms: (&config).into(),
         };
         let (real_time, history) = (self.plan.real_time, self.history.clone());
-        let game = Arc::new(Witness { node: id, version, rooms, real_time, seats, history });
+        let has_tags = self.plan.has_tags;
+        let game =
+            Arc::new(Witness { node: id, version, rooms, real_time, seats, has_tags, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND as i64]);
         let now = self.clocks(host, uptime);
         let inventory = disk.inventory();

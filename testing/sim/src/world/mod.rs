@@ -90,6 +90,7 @@ pub(crate) enum Happening {
     PollStop(NodeId),
     PollBackup,
     FinishUpgrade,
+    Query,
     /// Looks whether this channel has written its long tail.
     PollTail {
         log: usize,
@@ -107,6 +108,7 @@ pub(crate) struct World {
     pub(crate) objects: objects::Objects,
     pub(crate) players: Players,
     pub(crate) operator: Operator,
+    pub(crate) queries: crate::queries::Queries,
     pub(crate) backups: Backups,
     pub(crate) storming: bool,
     /// The lasting faults that have struck.
@@ -151,6 +153,7 @@ impl World {
             objects: Default::default(),
             players: Players::new(),
             operator: Operator::default(),
+            queries: Default::default(),
             backups: Backups::default(),
             storming: false,
             lasting: Vec::new(),
@@ -264,6 +267,7 @@ impl World {
             Happening::PollDrain(host) => self.poll_drain(host)?,
             Happening::PollBackup => self.poll_backup(),
             Happening::PollTail { log, until } => self.poll_tail(log, until)?,
+            Happening::Query => self.make_a_query(),
             Happening::FinishUpgrade => self.finish_the_upgrade(),
             Happening::PollStop(node) => self.poll_stop(node),
         }

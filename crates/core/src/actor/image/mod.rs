@@ -12,3 +12,4 @@ pub(super) mod runtime_state;
 pub(super) mod saved;
 pub(super) mod state;
 pub(super) mod summary;
+pub(super) mod tags;

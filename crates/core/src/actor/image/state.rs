@@ -6,6 +6,7 @@ use bytes::Bytes;
 use decant_wire::{Address, Code, Failure};
 
 use super::saved::{Draft, Saved};
+use super::tags::StateTags;
 use crate::actor::Setup;
 use crate::actor::turns::turn::{Entry, StateHash, TurnResult};
 use crate::api::errors::Halt;
@@ -169,6 +170,7 @@ pub(in crate::actor) struct State {
     pub(in crate::actor) most_bytes: usize,
     /// The length of its last patch, as a guess at the next one's.
     pub(in crate::actor) patch_bytes: usize,
+    pub(super) tags: StateTags,
     unloaded: Unloaded,
     halt: Option<Box<Halt>>,
 }
@@ -189,6 +191,7 @@ impl State {
             is_in_step: false,
             most_bytes,
             patch_bytes: 0,
+            tags: StateTags::default(),
             unloaded,
             halt: None,
         }
@@ -293,6 +296,26 @@ impl State {
         if let Err(why) = self.try_to_load(runner, address) {
             self.stop(why);
         }
+        self.derive_tags(runner, address);
+    }
+
+    /// Derives the tags, if that is yet to be done. A state that can't be loaded halts only once a turn needs it.
+    pub(super) fn load_for_tags(&mut self, runner: &mut GameRunner, address: &Address) {
+        if self.tags.derived.is_none() {
+            let why = self.try_to_load(runner, address).err().or(self.halt().cloned());
+            self.derive_tags(runner, address);
+            let why = || Err(why.map_or("it is not loaded".into(), |why| why.to_string()));
+            self.tags.derived.get_or_insert_with(why);
+        }
+    }
+
+    fn derive_tags(&mut self, runner: &mut GameRunner, address: &Address) {
+        if let (None, Some(instance)) = (&self.tags.derived, &self.instance)
+            && runner.setup.taggings.of(address.kind()).is_some()
+        {
+            let tags = runner.run(address, LOAD, || instance.tags());
+            self.tags.set(tags.map_err(|why| why.reason).flatten());
+        }
     }
 
     pub(in crate::actor) fn go_on_if_reopened(&mut self, setup: &Setup, address: &Address) {
@@ -333,6 +356,8 @@ impl State {
         self.unload();
         (self.instance, self.is_in_step) =
             (Some(load_saved(runner, address, &Saved::new(whole))?), false);
+        self.tags = StateTags::default();
+        self.derive_tags(runner, address);
         Ok(())
     }
 
@@ -346,6 +371,7 @@ impl State {
         if new.is_empty() {
             return;
         }
+        self.tags = StateTags::default();
         // A target that couldn't load the last state may be able to load this one.
         self.halt.take_if(|why| !matches!(**why, Halt::Unreadable(_)));
         self.most_bytes += new.iter().map(Bytes::len).sum::<usize>();
@@ -401,9 +427,15 @@ impl State {
         address: &Address,
     ) -> Result<(), Failure> {
         let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
-        let kept = runner.run(address, SAVE, || instance.keep());
+        let kept = runner.run(address, SAVE, || {
+            let tags = self.tags.after_turns(&**instance)?;
+            instance
+                .keep()
+                .map(|()| self.tags.set(tags))
+                .map_err(|why| unsaved(Code::Panicked, why))
+        });
         // A panic may have left the last good state half changed.
-        kept.inspect_err(|_| self.unload())?.map_err(|why| unsaved(Code::Panicked, why))
+        kept.inspect_err(|_| self.unload())?
     }
 
     /// Appends what has changed since the last call to `entries`, and takes it as good. `hash` names the
@@ -421,8 +453,11 @@ impl State {
         let committed = runner.run(address, SAVE, || {
             let base = is_patch.then_some(self.most_bytes);
             let most_bytes = write_change(&mut **instance, base, &mut bytes)?;
+            let may_differ = !bytes.is_empty() || !self.tags.are_good();
+            let tags = may_differ.then(|| self.tags.after_turns(&**instance)).transpose()?;
             is_written = true;
             instance.commit();
+            tags.into_iter().for_each(|tags| self.tags.set(tags));
             Ok(most_bytes)
         });
         let committed = committed.map_err(|why| unsaved(Code::Panicked, why.reason)).flatten();

@@ -34,6 +34,7 @@ impl Actor {
         // For each of these the host must see the actor itself.
         let needs_actor = || {
             self.holds_ended_state()
+                || self.has_new_tags(run.runner.setup)
                 || outputs.iter().any(|it| matches!(it, Outgoing::Effect { .. }))
         };
         if let Some(outlet) = &mut run.outlet

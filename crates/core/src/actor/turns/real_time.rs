@@ -66,6 +66,10 @@ impl Unsaved {
         (self.has_changes, self.save_at) = (true, Some(time));
     }
 
+    pub(in crate::actor) fn has_turns(&self) -> bool {
+        self.has_changes || !self.turns.is_empty()
+    }
+
     pub(in crate::actor) fn note(&mut self, turn: &TurnRecord) {
         self.has_changes = (self.has_changes || turn.ran_handler()) && !turn.ends_actor();
         self.input_bytes += turn.input.weight();

@@ -13,7 +13,7 @@ use super::turn::Entry;
 use crate::actor::clients::sessions::Sessions;
 use crate::actor::image::state::GameRunner;
 use crate::actor::{
-    Actor, Ageing, Draft, Hold, Inquiry, LetterRoom, Retained, Setup, Shed, UnsavedTurns,
+    Actor, Ageing, Draft, Hold, Inquiry, Labelled, LetterRoom, Retained, Setup, Shed, UnsavedTurns,
 };
 use crate::api::access::SubjectId;
 use crate::api::actors::{OrderedRemedy, Remedy};
@@ -166,6 +166,8 @@ pub(crate) struct Report {
     pub(crate) draft: Option<(Bytes, Draft)>,
     /// The runtime state after `entries`, if that was wanted for a summary.
     pub(crate) runtime: Option<Bytes>,
+    /// The actor's label after `entries`, if that may be new.
+    pub(crate) label: Option<Labelled>,
     pub(crate) unreadable: Option<DataError>,
     /// Whether the visit had a remedy to apply.
     pub(crate) was_treated: bool,
@@ -465,6 +467,7 @@ impl Visit {
 
     /// Does the chores that follow all turns.
     fn finish(&self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
+        report.label = actor.take_label(runner);
         report.runtime = self.chores.summarize.then(|| actor.encode_runtime_state());
         if self.chores.snapshot
             && actor.has_all_its_turns()

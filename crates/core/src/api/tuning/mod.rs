@@ -38,6 +38,7 @@ pub mod recovery;
 mod relations;
 pub mod snapshots;
 mod table;
+pub mod tags;
 pub mod turns;
 pub mod usage;
 pub(crate) mod views;

@@ -15,7 +15,7 @@ use crate::encoding::Rope;
 use crate::host::outflow::Audience;
 use crate::host::shard::Queue;
 use crate::log::ChunkNumber;
-use crate::object_layout::{Image, Snapshot, Wake};
+use crate::object_layout::{Image, Label, Snapshot, Wake};
 use crate::time::{Instant, WallTime};
 
 pub(in crate::host) struct Slot {
@@ -27,6 +27,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) actor: Option<Box<Actor>>,
     /// Known from its first visit on.
     pub(in crate::host) address: Option<Address>,
+    /// As its row or its last visit has given it.
+    pub(in crate::host) label: Option<Label>,
     /// Always in step with the log, whatever a worker is doing.
     pub(in crate::host) image: Image,
     /// The work that waits for its next visit.
@@ -112,6 +114,7 @@ impl Slot {
             is_skipped: false,
             actor: None,
             address: None,
+            label: None,
             image,
             mail: Queue::default(),
             followed: Rope::default(),

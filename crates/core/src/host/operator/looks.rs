@@ -14,6 +14,7 @@ use crate::api::errors::DataError;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::objects::GETS_AHEAD;
 use crate::api::tuning::operator::{ACTOR_COMMAND_TIMEOUT, PAGE_ACTORS};
+use crate::api::tuning::tags::SCANNED_AT_ONCE;
 use crate::api::work::Lane;
 use crate::cold_storage::Fetcher;
 use crate::context::Context;
@@ -23,7 +24,7 @@ use crate::host::actors::Need;
 use crate::host::{Host, Journal};
 use crate::ids::{self, ActorId, AddressKey, Range};
 use crate::jobs::{Errand, Fetched, JobResult};
-use crate::object_layout::{Extent, Image, Place, Snapshot};
+use crate::object_layout::{Class, Extent, Image, Place, Snapshot};
 use crate::time::Instant;
 
 pub(super) struct Look {
@@ -80,7 +81,10 @@ impl Host {
         self.commands.looks.sort_by_key(|look| look.deadline);
         for mut look in std::mem::take(&mut self.commands.looks) {
             match (&look.step, self.runs_here(cx, look.id)) {
-                (&Step::ToList(request), Ok(true)) => self.make_page(cx, &mut look, request),
+                (Step::ToList(request), Ok(true)) => {
+                    let request = request.clone();
+                    self.make_page(cx, &mut look, request)
+                }
                 (Step::ToList(_), Err(Refusal::NotOwner(owner))) => {
                     let page = Reply::Actors(page_of_another(cx, look.id, owner));
                     cx.act(Action::Reply(look.ticket, Ok(page)));
@@ -114,14 +118,13 @@ impl Host {
 
     fn make_page(&self, cx: &Context, look: &mut Look, request: ListRequest) {
         let shard = self.shards.get(look.id).expect("it runs here").record().range;
-        let range = Range { first: look.id, ..shard };
+        let mut range = Range { first: look.id, ..shard };
         let mut found: Vec<_> = if request.parked {
             self.actors.agenda.parked(range).map(|(id, _)| id).take(PAGE_ACTORS).collect()
         } else if request.stopped {
             self.actors.stopped_in(range).map(|(id, _)| id).take(PAGE_ACTORS).collect()
         } else {
-            let stored = self.storage.catalog().within(range).map(|(id, _)| id).take(PAGE_ACTORS);
-            stored.chain(self.actors.ids(range).take(PAGE_ACTORS)).collect()
+            self.first_of_kind(&mut range, request.kind.as_deref().map(Class::of))
         };
         found.sort_unstable();
         found.dedup();
@@ -137,6 +140,20 @@ impl Host {
             actors.extend(is_listed.then_some((id, summary)));
         }
         look.step = Step::Listing(actors, id_after(last));
+    }
+
+    /// Enough actors for a page that may be of this kind. It ends `range` early if they are hard to find.
+    fn first_of_kind(&self, range: &mut Range, kind: Option<Class>) -> Vec<ActorId> {
+        let may_be = |class: Class| kind.is_none_or(|kind| class.may_be_of_kind(kind));
+        let rows = self.storage.catalog().classes(*range);
+        let rows = rows
+            .map(|(id, class)| (id, class.map_or_else(|| self.actors.get(id).is_none(), may_be)));
+        let mut found = first_wanted(rows, SCANNED_AT_ONCE.0, &mut range.last);
+        let slots = self.actors.within(*range);
+        let slots = slots.map(|(id, it)| (id, it.label.as_ref().is_none_or(|it| may_be(it.class))));
+        found.extend(first_wanted(slots, SCANNED_AT_ONCE.1, &mut range.last));
+        found.retain(|id| range.contains(*id));
+        found
     }
 
     fn summary(&self, cx: &Context, id: ActorId) -> ActorSummary {
@@ -298,6 +315,23 @@ impl Host {
     fn take_look(&mut self, ticket: Ticket) -> Option<Look> {
         self.commands.looks.extract_if(.., |look| look.ticket == ticket).next()
     }
+}
+
+/// The wanted ones of the first `most` actors, and no more than a page. If it stops early, `last` says where.
+fn first_wanted(
+    all: impl Iterator<Item = (ActorId, bool)>,
+    most: usize,
+    last: &mut ActorId,
+) -> Vec<ActorId> {
+    let mut wanted = Vec::new();
+    for (count, (id, is_wanted)) in (1..).zip(all) {
+        wanted.extend(is_wanted.then_some(id));
+        if count == most || wanted.len() == PAGE_ACTORS {
+            *last = id;
+            break;
+        }
+    }
+    wanted
 }
 
 /// A failure says nothing of the actor if its place `is_stale`, since the store may have freed that.

@@ -46,7 +46,8 @@ impl Storage {
 
     /// What is retained for slow clients is left out. It has pools of its own, and must keep no other player out.
     pub(in crate::host) fn own_bytes(&self, actors: &Actors) -> u64 {
-        actors.memory.bytes.saturating_sub(actors.retention.bytes()) + self.catalog.weight()
+        let awake = actors.memory.bytes.saturating_sub(actors.retention.bytes());
+        awake + self.catalog.weight() + self.index.weight()
     }
 
     /// The same for all hosts, as far as the others have told.

@@ -10,7 +10,8 @@ use crate::host::actors::{Actors, Slot, Stay};
 use crate::host::parts::Parts;
 use crate::host::reports::HostReport;
 use crate::ids::{ActorId, Range};
-use crate::object_layout::{Item, Place, Wake};
+use crate::object_layout::{Item, Place};
+use crate::version::Version;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -54,8 +55,12 @@ impl Checkpoints {
         let Step::Capturing { items, .. } = &mut self.step else {
             unreachable!("the capture of checkpoint {} ended without {id}", self.number - 1);
         };
-        let wake = if let Stay::Asleep(wake) = slot.stay { wake } else { Wake::Now };
-        items.push(slot.image.begin_upload(id, wake));
+        let mut item = slot.image.begin_upload(id);
+        if let Stay::Asleep(wake) = slot.stay {
+            // Its label is its row's, which was written under a version that has it.
+            (item.wake, item.label) = (wake, slot.label_for(Version::NEWEST));
+        }
+        items.push(item);
     }
 
     pub(super) fn note_awaited(&mut self, bytes: u64) {

@@ -2,13 +2,16 @@
 //!
 //! `checkpoints` captures what has changed, and `snapshotting` keeps images short. An idle actor goes
 //! to `sleep`, early if there is `crowding`, and `waking` fetches it again once `admission` has room
-//! for it. `compaction` and `garbage` keep the store small.
+//! for it. `compaction` and `garbage` keep the store small. The `index` has the actors' tags, and
+//! `labelling` derives those of sleepers anew.
 
 mod admission;
 mod checkpoints;
 mod compaction;
 mod crowding;
 mod garbage;
+pub(super) mod index;
+mod labelling;
 mod sleep;
 mod snapshotting;
 mod waking;
@@ -17,15 +20,17 @@ use self::admission::Admission;
 use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
 use self::crowding::Crowding;
+use self::index::Index;
+use self::labelling::Labelling;
 use super::actors::{Actors, Slot};
 use super::parts::Parts;
-use crate::actor::only_ages;
+use crate::actor::{Labelled, only_ages};
 use crate::cold_storage::{Catalog, Fetcher};
-use crate::context::Budget;
+use crate::context::{Budget, Context};
 use crate::ids::{ActorId, Range};
 use crate::jobs::Errand;
 use crate::log::Record;
-use crate::object_layout::Place;
+use crate::object_layout::{Place, Taggings, Wake};
 
 pub(crate) struct Storage {
     catalog: Catalog,
@@ -36,10 +41,12 @@ pub(crate) struct Storage {
     compaction: Compaction,
     crowding: Crowding,
     admission: Admission,
+    pub(super) index: Index,
+    pub(crate) labelling: Labelling,
 }
 
 impl Storage {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(taggings: Taggings) -> Self {
         Self {
             catalog: Catalog::default(),
             awake_in_catalog: 0,
@@ -48,6 +55,8 @@ impl Storage {
             compaction: Compaction::default(),
             crowding: Crowding::default(),
             admission: Admission::default(),
+            index: Index::new(taggings),
+            labelling: Labelling::default(),
         }
     }
 
@@ -65,6 +74,7 @@ impl Storage {
         self.advance_checkpoint(parts, budget);
         self.advance_compaction(parts, budget);
         self.advance_crowding(parts, budget);
+        self.index.tidy(parts.cx, budget);
     }
 
     /// Every slot begins here, so that no checkpoint misses it.
@@ -99,6 +109,29 @@ impl Storage {
         }
     }
 
+    /// Takes what a visit has found, once the log has its entries.
+    pub(super) fn take_label(
+        &mut self,
+        cx: &mut Context,
+        (id, slot): (ActorId, &mut Slot),
+        labelled: Option<Labelled>,
+    ) {
+        if let Some((label, warning)) = labelled {
+            if slot.is_in_catalog && slot.label.as_ref().is_none_or(|it| it.class != label.class) {
+                self.catalog.void_label(id);
+            }
+            self.index.set(id, Some(&label), slot.last_batch);
+            warning
+                .filter(|_| slot.label.as_ref() != Some(&label))
+                .into_iter()
+                .for_each(|it| cx.warn(*it));
+            slot.label = Some(label);
+        }
+        if slot.followed.is_empty() {
+            self.index.end_doubt(id);
+        }
+    }
+
     /// Gives the actor a new row of the catalog.
     pub(super) fn log_place(
         &mut self,
@@ -110,7 +143,13 @@ impl Storage {
             cx.clock.witness(sleep.time);
         }
         actors.agenda.note_row(id, place.wake);
-        log.append(&Record::Stored(id, place.clone()));
+        let chunk = log.append(&Record::Stored(id, place.clone()));
+        self.index.set(id, place.label.get(), chunk);
+        if place.wake == Wake::Now {
+            self.index.doubt(id)
+        } else {
+            self.index.end_doubt(id)
+        }
         self.catalog.insert(id, place);
     }
 
@@ -118,6 +157,6 @@ impl Storage {
     pub(super) fn remove_rows(&mut self, parts: &mut Parts, range: Range, record: &Record) {
         self.catalog.remove(range);
         parts.actors.agenda.forget(range);
-        parts.log.append(record);
+        self.index.remove(range, parts.log.append(record));
     }
 }

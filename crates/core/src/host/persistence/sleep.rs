@@ -8,7 +8,8 @@ use crate::host::actors::discard_slots;
 use crate::host::actors::{Slot, SnapshotJob, Stay};
 use crate::host::parts::Parts;
 use crate::ids::ActorId;
-use crate::object_layout::{Place, Sleep, Wake};
+use crate::object_layout::{Label, Place, Sleep, Wake};
+use crate::version::{Since, Version};
 
 impl Slot {
     /// When the actor would have to wake if it slept now, or `None` if it must stay awake.
@@ -38,7 +39,12 @@ impl Slot {
         let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image())
             && self.snapshot_job == SnapshotJob::None;
         let first = self.image.only_extent().filter(|_| is_bare)?;
-        Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
+        let wake = self.wake_if_asleep(cx)?;
+        Some(Place { first, more: Vec::new(), wake, label: self.label_for(cx.view.version()) })
+    }
+
+    pub(super) fn label_for(&self, version: Version) -> Since<20, Label> {
+        self.label.clone().map(|it| Since::new(version, it)).unwrap_or_default()
     }
 }
 

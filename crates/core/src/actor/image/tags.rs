@@ -1,0 +1,93 @@
+//! Deriving an actor's tags. They follow from its state, and so are never logged.
+//!
+//! A visit reports a new label only once all turns that it shows are among the visit's entries. So the host's
+//! index keeps step with its log.
+
+use decant_wire::{Code, Failure};
+
+use super::state::GameRunner;
+use crate::actor::{Actor, Setup};
+use crate::api::errors::DataError;
+use crate::api::game::{Instance, catching};
+use crate::api::warning::Warning;
+use crate::api::work::Worker;
+use crate::encoding::Rope;
+use crate::object_layout::{Label, Snapshot};
+
+/// A state's tags as bytes, or why it has none.
+pub(super) type Derived = Result<Vec<u8>, String>;
+
+/// The tags of an actor's last good state.
+#[derive(Default)]
+pub(super) struct StateTags {
+    /// Absent until they are derived.
+    pub(super) derived: Option<Derived>,
+    is_reported: bool,
+}
+
+impl StateTags {
+    pub(super) fn are_good(&self) -> bool {
+        matches!(self.derived, Some(Ok(_)))
+    }
+
+    pub(super) fn set(&mut self, new: Derived) {
+        if self.derived.as_ref() != Some(&new) {
+            *self = Self { derived: Some(new), is_reported: false };
+        }
+    }
+
+    /// Derives them after turns, which fail if they have spoiled them. But a release may have done that, and
+    /// must not stop the actor.
+    pub(super) fn after_turns(&self, instance: &dyn Instance) -> Result<Derived, Failure> {
+        match catching(|| instance.tags()) {
+            new if matches!(self.derived, Some(Err(_))) => Ok(new.flatten()),
+            Err(panic) => Err(Failure::new(Code::Panicked, panic)),
+            Ok(Err(why)) => Err(Failure::new(Code::TooLarge, format!("it can't be tagged: {why}"))),
+            Ok(new) => Ok(new),
+        }
+    }
+}
+
+/// A new label, with a warning if it says that the tags can't be derived.
+pub(crate) type Labelled = (Label, Option<Box<Warning>>);
+
+impl Actor {
+    /// Whether its host may have other tags than its state has.
+    pub(in crate::actor) fn has_new_tags(&self, setup: &Setup) -> bool {
+        !self.state.tags.is_reported && setup.taggings.of(self.address().kind()).is_some()
+    }
+
+    /// Its label, if that may have changed and no turn is unsaved.
+    pub(in crate::actor) fn take_label(&mut self, runner: &mut GameRunner) -> Option<Labelled> {
+        if self.state.tags.is_reported || self.unsaved.as_ref().is_some_and(|it| it.has_turns()) {
+            return None;
+        }
+        let (setup, exists) = (runner.setup, !self.is_tombstone());
+        let is_wanted = exists && self.has_new_tags(setup);
+        if is_wanted {
+            self.state.load_for_tags(runner, &self.runtime.address);
+        }
+        self.state.tags.is_reported = true;
+        let derived = self.state.tags.derived.as_ref().filter(|_| is_wanted);
+        let why = derived.and_then(|it| it.as_ref().err()).filter(|_| self.halt().is_none());
+        let warning =
+            why.map(|why| Warning::Untagged { actor: self.address().clone(), why: why.clone() });
+        let tags = derived.map(|it| it.as_deref().map_err(drop));
+        Some((setup.taggings.label(self.address(), tags), warning.map(Box::new)))
+    }
+}
+
+/// The label of a sleeper with this image.
+pub(crate) fn label_of(
+    setup: &Setup,
+    worker: &mut dyn Worker,
+    image: &(Snapshot, Rope),
+) -> Result<Labelled, DataError> {
+    let runner = &mut GameRunner::new(setup, worker);
+    let mut copy = Actor::restore(runner, image)?;
+    runner.life = Some(copy.life());
+    let labelled = copy.take_label(runner).expect("a copy has reported nothing");
+    copy.state.unload();
+    copy.state.drop_unloaded(runner, &copy.runtime.address);
+    Ok(labelled)
+}

@@ -1,0 +1,146 @@
+//! Answers [queries](crate::searches) from the host's index.
+//!
+//! It speaks only for shards that it runs under a lease, and its answer waits until the log has committed the
+//! index's last change. So an answer has every turn that was acknowledged before, and none that may be lost.
+
+use std::collections::BTreeMap;
+
+use super::persistence::index::{Term, term_of};
+use super::{Host, Journal};
+use crate::api::tags::{Hit, Tagging};
+use crate::api::tuning::tags::FIND_EFFORT;
+use crate::context::Context;
+use crate::ids::{self, NodeId, Range};
+use crate::log::ChunkNumber;
+use crate::object_layout::{Class, Label};
+use crate::peer::Traffic;
+use crate::peer::search::{Answer, Ask, SearchMessage};
+use crate::version::Gate;
+
+/// The answers that wait for a commit.
+pub(super) type Held = Vec<(ChunkNumber, NodeId, Traffic)>;
+
+/// A question in this build's terms, and what it may still cost.
+struct Wanted<'a> {
+    tagging: Tagging,
+    class: Class,
+    tags: Vec<(u8, &'a [u8])>,
+    terms: Vec<Term>,
+    limit: usize,
+    steps: usize,
+    bytes: usize,
+}
+
+impl<'a> Wanted<'a> {
+    /// Fails if only another build has such tags.
+    fn new((tagging, class): (Tagging, Class), ask: &'a Ask) -> Option<Self> {
+        let tags = ask.tags.iter().map(|(name, value)| {
+            Some((tagging.names.iter().position(|it| it == name)? as u8, value.as_bytes()))
+        });
+        let tags: Vec<_> = tags.collect::<Option<_>>()?;
+        let mut terms = Vec::from_iter(tags.iter().map(|tag| term_of(class, *tag)));
+        terms.extend(tags.is_empty().then_some(class.as_number()));
+        let (limit, (steps, bytes)) = (ask.limit as usize, FIND_EFFORT);
+        Some(Self { tagging, class, tags, terms, limit, steps, bytes })
+    }
+
+    /// Terms are only hashes, and a posting may outlive its label.
+    fn hit(&self, label: &Label) -> Option<Hit> {
+        let has = |tag| label.parts().skip(1).any(|it| it == tag);
+        if label.class != self.class || !self.tags.iter().copied().all(has) {
+            return None;
+        }
+        let (mut parts, text) = (label.parts(), |it| String::from_utf8_lossy(it).into_owned());
+        let mut hit = Hit { key: text(parts.next()?.1), tags: BTreeMap::new() };
+        for (name, value) in parts {
+            let name = self.tagging.names.get(usize::from(name))?;
+            hit.tags.entry(name.to_string()).or_default().push(text(value));
+        }
+        Some(hit)
+    }
+}
+
+impl Host {
+    pub(crate) fn find(
+        &mut self,
+        cx: &mut Context,
+        log: &Journal,
+        (from, gate): (NodeId, Gate<20>),
+        ask: &Ask,
+    ) {
+        if !log.has_lease(cx) {
+            return;
+        }
+        let index = &self.storage.index;
+        let mut wanted = index.taggings.of(&ask.kind).and_then(|it| Wanted::new(it, ask));
+        let mut answer = Box::new(Answer { number: ask.number, ..Answer::default() });
+        let mut chunk = index.changed_in;
+        for &asked in &ask.ranges {
+            // The asker may lack the directory.
+            let others = cx.routes.within(asked).filter(|it| it.owner != cx.me.id);
+            let routes = Vec::from_iter(others.filter_map(|it| cx.routes.get(it.range.first)));
+            for route in routes {
+                cx.send(from, Traffic::Redirect(route, None));
+            }
+            for shard in self.shards.overlapping(asked).filter(|it| it.takes_turns()) {
+                let Range { first, last } = shard.record().range;
+                let range = Range { first: first.max(asked.first), last: last.min(asked.last) };
+                // An actor that has just come will soon have had its visit, unless its image can't be read.
+                let is_stuck =
+                    |id| self.actors.stopped(id).is_some() || self.storage.fetches_in_vain(id);
+                if !index.in_doubt(range).all(is_stuck) {
+                    continue;
+                }
+                chunk = chunk.max(shard.hold());
+                let rest = wanted.as_mut().and_then(|it| self.search(it, range, &mut answer));
+                answer.may_lack_some |=
+                    wanted.as_ref().is_none_or(|it| self.may_lack(it.class, range));
+                answer.searched.extend(rest.map_or(Some(range), |rest| {
+                    range.around(rest).first().copied().filter(|it| *it != rest)
+                }));
+                answer.rest.extend(rest);
+            }
+        }
+        if !answer.searched.is_empty() {
+            self.finds.push((chunk, from, Traffic::Search(gate, SearchMessage::Answer(answer))));
+            self.answer_finds(cx, log);
+        }
+    }
+
+    pub(super) fn answer_finds(&mut self, cx: &mut Context, log: &Journal) {
+        let due = self.finds.extract_if(.., |(chunk, ..)| *chunk <= log.committed());
+        due.for_each(|(_, to, answer)| cx.send(to, answer));
+    }
+
+    /// Adds the hits in `range`, and returns what is left of it. Each step leaps to the next actor with one of the
+    /// terms, so the rarest of them sets the cost.
+    fn search(&self, wanted: &mut Wanted, mut range: Range, answer: &mut Answer) -> Option<Range> {
+        let (index, mut agreeing) = (&self.storage.index, 0);
+        for term in wanted.terms.iter().cycle() {
+            if answer.hits.len() >= wanted.limit || wanted.steps == 0 || wanted.bytes == 0 {
+                break;
+            }
+            let id = index.first_with(*term, range)?;
+            agreeing = if id == range.first { agreeing + 1 } else { 1 };
+            (range.first, wanted.steps) = (id, wanted.steps - 1);
+            if agreeing == wanted.terms.len() {
+                if let Some((label, hit)) = index.get(id).and_then(|it| Some((it, wanted.hit(it)?)))
+                {
+                    wanted.bytes = wanted.bytes.saturating_sub(label.tags.len());
+                    answer.hits.push((id, hit));
+                }
+                (range, agreeing) = (ids::after(range, Some(id))?, 0);
+            }
+        }
+        Some(range)
+    }
+
+    /// Whether some actor in `range` may be of this kind, though the index lacks its tags.
+    fn may_lack(&self, class: Class, range: Range) -> bool {
+        let (index, mut sleeping) =
+            (&self.storage.index, self.storage.catalog().sleeping_classes());
+        index.in_doubt(range).next().is_some()
+            || index.first_with(index.taggings.failed(class).as_number(), range).is_some()
+            || sleeping.any(|it| it.may_be_of_kind(class) && index.taggings.is_outdated(it))
+    }
+}

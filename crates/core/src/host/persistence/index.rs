@@ -1,0 +1,129 @@
+//! The index of a host's tagged actors, awake or asleep. It is only in memory.
+//!
+//! A sleeper's label comes with its row of the catalog, and an awake actor's from its visits. So the index follows
+//! moves, recoveries and restores without any step of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::api::tuning::tags::INDEXED_BYTES;
+use crate::context::{Budget, Context};
+use crate::ids::{ActorId, Range};
+use crate::log::ChunkNumber;
+use crate::object_layout::{Class, Label, Taggings};
+
+/// A hash of a class, or of one of its tags.
+pub(in crate::host) type Term = u64;
+
+pub(in crate::host) struct Index {
+    pub(in crate::host) taggings: Taggings,
+    labels: BTreeMap<ActorId, Label>,
+    /// Each term of each label. An id is in halves, which need no padding.
+    postings: BTreeSet<(Term, [u64; 2])>,
+    /// The labels of shards that have left. Their postings are yet to be removed, which takes long.
+    dropped: Vec<(ActorId, Label)>,
+    /// The awake actors that may have another label than this knows, until their next visit ends.
+    in_doubt: BTreeSet<ActorId>,
+    tag_bytes: u64,
+    /// It shows only committed turns once this chunk is committed.
+    pub(in crate::host) changed_in: ChunkNumber,
+}
+
+pub(in crate::host) fn term_of(class: Class, (name, value): (u8, &[u8])) -> Term {
+    xxh3_64_with_seed(value, class.as_number().wrapping_add(name.into()))
+}
+
+fn terms_of(label: Option<&Label>) -> Vec<Term> {
+    let Some(label @ Label { class, .. }) = label else { return Vec::new() };
+    label.parts().skip(1).map(|tag| term_of(*class, tag)).chain([class.as_number()]).collect()
+}
+
+fn halves(id: ActorId) -> [u64; 2] {
+    [(id.0 >> 64) as u64, id.0 as u64]
+}
+
+impl Index {
+    pub(super) fn new(taggings: Taggings) -> Self {
+        let (labels, postings, dropped, in_doubt, tag_bytes, changed_in) = Default::default();
+        Self { taggings, labels, postings, dropped, in_doubt, tag_bytes, changed_in }
+    }
+
+    /// What it counts for in the node's budget.
+    pub(super) fn weight(&self) -> u64 {
+        let (actors, terms) = (self.labels.len() as u64, self.postings.len() as u64);
+        self.tag_bytes + actors * INDEXED_BYTES.0 + terms * INDEXED_BYTES.1
+    }
+
+    pub(in crate::host) fn get(&self, id: ActorId) -> Option<&Label> {
+        self.labels.get(&id)
+    }
+
+    /// Gives an actor the label that it has once this chunk is committed.
+    pub(in crate::host) fn set(&mut self, id: ActorId, label: Option<&Label>, chunk: ChunkNumber) {
+        let has_failed = |it: &Label| it.class == self.taggings.failed(it.class);
+        let label = label
+            .filter(|it| self.taggings.is_own(it.class) && (!it.tags.is_empty() || has_failed(it)));
+        if label == self.labels.get(&id) {
+            return;
+        }
+        let old = match label {
+            Some(label) => self.labels.insert(id, label.clone()),
+            None => self.labels.remove(&id),
+        };
+        let (known, terms) = (terms_of(old.as_ref()), terms_of(label));
+        let new = terms.into_iter().filter(|it| !known.contains(it));
+        self.postings.extend(new.map(|term| (term, halves(id))));
+        self.tag_bytes += label.map_or(0, |it| it.tags.len() as u64);
+        old.into_iter().for_each(|old| self.unpost(id, &old));
+        self.changed_in = self.changed_in.max(chunk);
+    }
+
+    /// Removes the postings of a label that the actor has had, unless it still has the same.
+    fn unpost(&mut self, id: ActorId, old: &Label) {
+        let kept = terms_of(self.labels.get(&id));
+        for term in terms_of(Some(old)).into_iter().filter(|it| !kept.contains(it)) {
+            self.postings.remove(&(term, halves(id)));
+        }
+        self.tag_bytes -= old.tags.len() as u64;
+    }
+
+    pub(super) fn remove(&mut self, range: Range, chunk: ChunkNumber) {
+        let before = self.dropped.len();
+        self.dropped.extend(self.labels.extract_if(range.ids(), |_, _| true));
+        self.in_doubt.extract_if(range.ids(), |_| true).for_each(drop);
+        if self.dropped.len() > before {
+            self.changed_in = chunk;
+        }
+    }
+
+    pub(super) fn tidy(&mut self, cx: &mut Context, budget: Budget) {
+        while let Some((id, label)) = self.dropped.pop() {
+            self.unpost(id, &label);
+            if self.dropped.is_empty() {
+                self.dropped.shrink_to_fit();
+            } else if self.dropped.len().is_multiple_of(32) && !budget() {
+                return cx.wake_now();
+            }
+        }
+    }
+
+    pub(in crate::host) fn doubt(&mut self, id: ActorId) {
+        self.in_doubt.extend((!self.taggings.is_empty()).then_some(id));
+    }
+
+    pub(in crate::host) fn end_doubt(&mut self, id: ActorId) {
+        self.in_doubt.remove(&id);
+    }
+
+    pub(in crate::host) fn in_doubt(&self, range: Range) -> impl Iterator<Item = ActorId> {
+        self.in_doubt.range(range.ids()).copied()
+    }
+
+    /// The first actor in `range` that may have this term.
+    pub(in crate::host) fn first_with(&self, term: Term, range: Range) -> Option<ActorId> {
+        let mut within =
+            self.postings.range((term, halves(range.first))..=(term, halves(range.last)));
+        within.next().map(|(_, [high, low])| ActorId(u128::from(*high) << 64 | u128::from(*low)))
+    }
+}

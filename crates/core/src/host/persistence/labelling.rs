@@ -1,0 +1,151 @@
+//! Gives sleepers new labels, if a release has changed their tags or they have none.
+//!
+//! It walks through the catalog, and has a worker read a few images at a time. None of them wakes, so an actor that
+//! this build can't load stays asleep.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::Storage;
+use crate::actor::{Labelled, Setup, label_of};
+use crate::api::tuning::liveness::TICK;
+use crate::api::tuning::memory::PACE_STEP;
+use crate::api::tuning::tags::{LABELLED_AT_ONCE, LABELLING_PAUSE, SCANNED_AT_ONCE};
+use crate::api::work::{JobId, Lane};
+use crate::cold_storage::Fetcher;
+use crate::context::Context;
+use crate::host::parts::Parts;
+use crate::ids::{self, ActorId, Range};
+use crate::jobs::{Errand, Fetched, JobResult};
+use crate::object_layout::{Image, Place};
+use crate::time::Instant;
+use crate::version::Since;
+
+#[derive(Default)]
+pub(crate) struct Labelling {
+    /// The ids that the walk under way has yet to pass.
+    left: Option<Range>,
+    /// The sleepers that are being read, with their rows as they were.
+    batch: BTreeMap<ActorId, Place>,
+    step: Step,
+    resumes_at: Instant,
+    /// How many sleepers the walk has tried, and how many of them have got a label.
+    counts: (usize, usize),
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    Fetching(Box<Fetcher>, Vec<(ActorId, Vec<Bytes>)>),
+    Reading(JobId),
+}
+
+impl Labelling {
+    pub(crate) fn take_fetched(&mut self, fetched: Fetched) {
+        if let Step::Fetching(fetcher, images) = &mut self.step {
+            let gathered = fetcher.gather(fetched).into_iter();
+            images.extend(gathered.filter_map(|(id, extents)| Some((id, extents.ok()?))));
+        }
+    }
+
+    /// Returns whether this job was awaited. One that hangs leaves its sleepers to the next walk.
+    pub(in crate::host) fn end_reading(&mut self, job: JobId) -> bool {
+        let is_awaited = matches!(self.step, Step::Reading(it) if it == job);
+        if is_awaited {
+            self.step = Step::Idle;
+        }
+        is_awaited
+    }
+}
+
+impl Storage {
+    pub(in crate::host) fn advance_labelling(&mut self, parts: &mut Parts, setup: &Arc<Setup>) {
+        let Parts { cx, log, .. } = parts;
+        if matches!(self.labelling.step, Step::Idle)
+            && cx.is_past(self.labelling.resumes_at)
+            && cx.view.version().gate::<20>().is_some()
+            && log.has_room_for_bulk()
+            && !log.is_over_its_limit()
+        {
+            self.begin_batch(parts);
+        }
+        let (Labelling { batch, step, .. }, cx) = (&mut self.labelling, &mut *parts.cx);
+        let Step::Fetching(fetcher, images) = step else { return };
+        fetcher.advance(cx);
+        if fetcher.waiting() == 0 {
+            fetcher.stop(cx);
+            let (setup, places, images) = (setup.clone(), batch.clone(), std::mem::take(images));
+            *step = Step::Reading(cx.spawn(Lane::Bulk, move |worker| {
+                let labels = images.into_iter().filter_map(|(id, extents)| {
+                    let mut image = Image::at(places[&id].clone());
+                    image.fill(extents).ok()?;
+                    Some((id, label_of(&setup, worker, &image.contents()?).ok()?))
+                });
+                JobResult::Labels(labels.collect())
+            }));
+        }
+    }
+
+    fn begin_batch(&mut self, Parts { cx, actors, shards, .. }: &mut Parts) {
+        let (it, taggings) = (&mut self.labelling, &self.index.taggings);
+        let Some(left) = it.left else {
+            let is_due = self.catalog.sleeping_classes().any(|class| taggings.is_outdated(class));
+            let was_in_vain = matches!(std::mem::take(&mut it.counts), (1.., 0));
+            it.resumes_at =
+                cx.after(if was_in_vain { LABELLING_PAUSE.1 } else { LABELLING_PAUSE.0 });
+            return it.left = is_due.then_some(Range::ALL);
+        };
+        let (mut fetcher, mut bytes) = (Fetcher::new(Errand::Labels), 0);
+        (it.left, it.batch) = Default::default();
+        for (id, class) in self.catalog.classes(left).take(SCANNED_AT_ONCE.0) {
+            it.left = ids::after(left, Some(id));
+            let is_due = class.is_some_and(|class| taggings.is_outdated(class));
+            if is_due && shards.is_at_home(id) && actors.get(id).is_none() {
+                let place = self.catalog.get(id).expect("it has a row");
+                bytes += u64::from(place.first.len);
+                fetcher.fetch_ahead(id, place.extents().collect());
+                it.batch.insert(id, place);
+                if it.batch.len() >= LABELLED_AT_ONCE.0 || bytes >= LABELLED_AT_ONCE.1 {
+                    break;
+                }
+            }
+        }
+        it.counts.0 += it.batch.len();
+        if !it.batch.is_empty() {
+            it.step = Step::Fetching(Box::new(fetcher), Vec::new());
+        }
+        it.resumes_at = cx.after(if cx.pressure.is_high() { TICK } else { PACE_STEP });
+        cx.wake_at(it.resumes_at);
+    }
+
+    pub(in crate::host) fn take_labels(
+        &mut self,
+        parts: &mut Parts,
+        job: JobId,
+        mut labels: Vec<(ActorId, Labelled)>,
+    ) {
+        if !self.labelling.end_reading(job) {
+            return;
+        }
+        warn_once(parts.cx, &mut labels);
+        for (id, (label, _)) in labels {
+            let place = self.labelling.batch.remove(&id).expect("it is of this batch");
+            let is_unchanged = self.catalog.get(id).as_ref() == Some(&place);
+            self.labelling.counts.1 += 1;
+            if is_unchanged && parts.shards.is_at_home(id) && parts.actors.get(id).is_none() {
+                let label = Since::new(parts.cx.view.version(), label);
+                self.log_place(parts, id, Place { label, ..place });
+            }
+        }
+    }
+}
+
+/// A release may spoil the tags of millions.
+fn warn_once(cx: &mut Context, labels: &mut [(ActorId, Labelled)]) {
+    if let Some(warning) = labels.iter_mut().find_map(|(_, (_, warning))| warning.take()) {
+        cx.warn(*warning);
+    }
+}
