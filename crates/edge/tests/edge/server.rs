@@ -127,7 +127,8 @@ fn run(
             assert_eq!(error.kind(), std::io::ErrorKind::Interrupted);
         }
         ready.iter().filter(|event| event.token() != WAKER).for_each(|event| edge.note(event));
-        for order in orders.try_iter() {
+        // An order that follows the reply to another waits for the next pass, and so meets none of that one's events.
+        for order in Vec::from_iter(orders.try_iter()) {
             let Some(order) = order else { return };
             order(&mut edge);
         }
