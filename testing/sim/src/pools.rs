@@ -56,7 +56,7 @@ impl World {
         if !plan.pools.exist() || is_hindered {
             return Ok(());
         }
-        for actor in 0..self.plan.actors {
+        for actor in self.plan.numbers() {
             let player = self.add_player(false);
             self.join(player, address(actor), false);
             self.drive(player)?;
@@ -80,7 +80,7 @@ impl World {
             choices.is_none_or(|all| all.iter().any(|it| name(**it) == node))
         };
         self.operator.locations.clear();
-        self.order(nodes[0], Command::Where((0..self.plan.actors).map(address).collect()));
+        self.order(nodes[0], Command::Where(self.plan.numbers().map(address).collect()));
         self.run_for(MILLISECOND)?;
         let found = std::mem::take(&mut self.operator.locations);
         let wrong = found.iter().find(|it| !is_right(&it.actor, &it.node));

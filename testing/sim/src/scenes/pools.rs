@@ -9,7 +9,7 @@ use super::stage::{Seat, tell_balanced};
 use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
-use crate::game::Deed;
+use crate::game::{Deed, address};
 use crate::world::{Host, World};
 
 const ACTORS: u32 = 36;
@@ -112,6 +112,22 @@ fn a_release_gives_an_existing_kind_a_pool_and_is_rolled_back() {
             world.visit_sleeper()?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn members_run_in_their_anchors_pool() {
+    let plan = |plan: &mut Plan| {
+        with_pool(plan);
+        plan.has_groups = true;
+        plan.pools.of_games = [&[("room", "big")]; 2];
+    };
+    tell_balanced(plan, |world| {
+        // No anchor is awake.
+        let members = world.plan.numbers().filter(|it| address(*it).is_member());
+        let members = Vec::from_iter(members);
+        world.seat_many(members.iter().copied())?;
+        world.until_placed()
     });
 }
 
