@@ -32,6 +32,8 @@ Groups are the way past its limits, since a group takes one shard. If a game nee
 - The ids between two groups are a shard too, and a drain scatters those. Their ends would have stayed for ever, so a node with over 32 tiny shards now gives them to their neighbours, and up to 31 merge at once.
 - Groups came back from a pool in waves, half of them in each 20 s. The guess was slow merging. In fact a node offered 16 at once to neighbours that take two, and a declined shard had to become stale anew.
 - A node remembered each range that had left it, for backups, which would have been one entry for each match ever played. Neighbouring entries are now joined.
+- A sweep of 1,002 seeds with pools failed six. In five, a group whose pool had no node stayed for ever on a node of another pool. In the sixth, an actor with a parked input went back and forth:
+  it slept, was sent home, woke there to retry that input, and was sent to its pool. Such a sleeper now stays.
 
 ## Measured
 

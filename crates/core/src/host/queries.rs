@@ -81,7 +81,13 @@ impl Host {
         let few = cx.config.tuning.placement.few_actors as usize;
         let awake = self.actors.ids(range).take(few + 1).count();
         let actors = awake.max(self.storage.catalog().count(range)) as u64;
-        let measure = Measure { load: self.load_in(range), has_awake_actors: awake > 0, actors };
+        let has_parked_inputs = self.actors.agenda.parked(range).next().is_some();
+        let measure = Measure {
+            load: self.load_in(range),
+            has_awake_actors: awake > 0,
+            has_parked_inputs,
+            actors,
+        };
         log.report(HostReport::Measured(range, measure, self.census.wishes.within(range)));
     }
 

@@ -64,6 +64,7 @@ pub(crate) enum HostReport {
 pub(crate) struct Measure {
     pub(crate) load: Load,
     pub(crate) has_awake_actors: bool,
+    pub(crate) has_parked_inputs: bool,
     /// At least half of its actors, or else more than `few_actors`. A full count would take long.
     pub(crate) actors: u64,
 }

@@ -23,7 +23,7 @@ use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::{Member, View};
 use crate::context::Context;
-use crate::host::Ended;
+use crate::host::{Ended, Wish};
 use crate::hosts::{Hosts, Shard};
 use crate::ids::{ActorId, NodeId, NodeSet, Range};
 use crate::load::{Cargo, Load};
@@ -317,12 +317,15 @@ pub(super) fn give(
     }
 }
 
-/// Whether a shard may be merged or sent back. A group that prefers a pool stays by itself, and that takes a sweep to know.
+/// Whether a shard may be merged or sent back. A group that prefers a pool stays by itself, unless this node is
+/// dedicated to another. That takes a sweep to know.
 fn is_stale(cx: &Context, shard: &Shard) -> bool {
     let may_be_pooled = cx.view.pools.are_used() && shard.record().range.is_one_group();
+    let pools = &cx.view.pools;
+    let may_stay = |it: &Wish| pools.suits(cx.me.id, Some(&it.pool)) || pools.suits(cx.me.id, None);
     let to_know = if may_be_pooled { 3 * LONGEST_SWEEP } else { Duration::ZERO };
     shard.is_idle()
-        && (!may_be_pooled || shard.wishes.is_empty())
+        && !(may_be_pooled && shard.wishes.iter().any(may_stay))
         && cx.is_past(shard.changed_at() + cx.config.tuning.placement.merge_after.max(to_know))
 }
 
@@ -347,9 +350,13 @@ fn return_stray(cx: &Context, hosts: &Hosts, may_offer: bool) -> Option<Choice> 
     let is_due = |shard: &&Shard| {
         let (range, load) = (shard.record().range, shard.measure.load);
         let is_light = load.cpu < HOT && !load.is_large(Load::capacity(&cx.config));
+        // A move wakes a sleeper to retry its parked inputs, and so would send it to its pool again.
+        let would_return = shard.measure.has_parked_inputs
+            && !shard.measure.has_awake_actors
+            && cx.view.pools.of_node(cx.me.id).is_some();
         let may_go = (are_many && is_light) || (may_offer && cx.view.pools.is_dedicated(cx.me.id));
         (range.is_one_group() && shard.measure.actors == 0)
-            || (may_go && stopped.range(range.ids()).next().is_none())
+            || (may_go && !would_return && stopped.range(range.ids()).next().is_none())
     };
     strays().filter(is_due).filter(|shard| is_stale(cx, shard)).find_map(|shard| {
         let range = shard.record().range;

@@ -9,7 +9,7 @@ use super::stage::{Seat, tell_balanced};
 use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
-use crate::game::{Deed, address};
+use crate::game::{Deed, Occasion, address};
 use crate::world::{Host, World};
 
 const ACTORS: u32 = 36;
@@ -195,6 +195,38 @@ fn the_last_node_of_a_pool_drains_at_once_and_its_matches_return_to_the_next() {
         BIG.into_iter().for_each(|host| world.order(host, Command::Uncordon));
         world.until_placed()?;
         world.until_outside(0, "")
+    });
+}
+
+#[test]
+fn a_group_whose_pool_has_no_node_leaves_the_nodes_of_another_pool() {
+    let plan = |plan: &mut Plan| {
+        with_pool(plan);
+        plan.pools.of_games = [&[("match", "big"), ("room", "small")]; 2];
+    };
+    tell_balanced(plan, |world| {
+        world.seat_all()?;
+        world.place(0, BIG[0])?;
+        world.until_placed()
+    });
+}
+
+#[test]
+fn a_sleeper_with_a_parked_input_does_not_go_back_and_forth() {
+    let plan = |plan: &mut Plan| {
+        with_pool(plan);
+        plan.flawed = true;
+    };
+    tell_balanced(plan, |world| {
+        let seat = world.sit(2)?;
+        world.ask(
+            seat,
+            Deed::Later(Occasion::Timer { ms: 1, repeats: false }, Box::new(Deed::Bug)),
+        )?;
+        world.run_for(5 * SECOND)?;
+        world.stand_up(seat)?;
+        world.require_stillness()?;
+        world.mend_the_game()
     });
 }
 
