@@ -38,6 +38,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
             "LOT_SHIFT",
         ],
     ),
+    ("huge_pages.rs", &["HUGE_BYTES", "SMALL_PAGES"]),
     ("peers/dictionary.rs", &["KEY_BYTES", "MOST_WORDS", "MULTIPLIER", "SHORT_STRING"]),
     ("peers/frames.rs", &["ABBREVIATED", "HEADER_BYTES"]),
     ("workers/thread_state.rs", &["FAULT_BYTES"]),

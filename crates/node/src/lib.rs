@@ -44,6 +44,8 @@ mod findings;
 mod forwarder;
 mod health;
 mod http;
+#[cfg(linux)]
+mod huge_pages;
 mod inbox;
 mod listing;
 mod logging;

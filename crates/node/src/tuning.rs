@@ -362,6 +362,24 @@ pub(crate) mod resident {
     pub(crate) const PURGE_EVERY: Duration = ms(500);
 }
 
+/// Moving memory into huge pages.
+#[cfg(linux)]
+pub(crate) mod huge_pages {
+    use std::time::Duration;
+
+    use super::{ms, secs};
+
+    /// A node looks for stretches that have filled no more often than this, and once for so much of its CPU time.
+    pub(crate) const LOOK_GAP: Duration = secs(1);
+    pub(crate) const CPU_PER_LOOK: Duration = ms(400);
+    /// The share of a stretch that must be in use. The rest is what a huge page wastes.
+    pub(crate) const LEAST_RESIDENT: f64 = 0.875;
+    /// Each stretch is collapsed again after so many looks. That costs little unless it was split.
+    pub(crate) const LOOKS_PER_TRY: u8 = 8;
+    /// So no message waits for two of them.
+    pub(crate) const BETWEEN_COLLAPSES: Duration = ms(20);
+}
+
 /// The threads that run the game's code, and what happens when it hangs.
 pub(crate) mod workers {
     use std::time::Duration;
