@@ -16,6 +16,7 @@ use crate::api::operator::Standing;
 use crate::api::tuning::directory::{
     GATHER_PER_MEMBER, LONGEST_GATHERING, RELAYS_TRIED, TIME_TO_ANSWER,
 };
+use crate::api::tuning::pace::MOST_STRETCH;
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::driver::Action;
@@ -38,6 +39,8 @@ struct Candidate {
 struct Lag {
     count: u64,
     ticks: u32,
+    /// Those of them since the view's last update.
+    silent_ticks: u32,
 }
 
 #[derive(Debug)]
@@ -82,6 +85,7 @@ impl Relays {
         for &follower in &self.followers {
             send(cx, follower, RelayMessage::Update(update.clone()));
         }
+        self.lag = self.lag.map(|it| Lag { silent_ticks: 0, ..it });
         self.recent.push_back((cx.now.instant, update));
     }
 
@@ -104,7 +108,7 @@ impl Relays {
     /// Notes that the directory has applied this many transactions.
     pub(crate) fn note_reached(&mut self, cx: &Context, count: u64) {
         self.lag.take_if(|it| it.count <= cx.view.position.count);
-        self.lag.get_or_insert(Lag { count, ticks: 0 });
+        self.lag.get_or_insert(Lag { count, ticks: 0, silent_ticks: 0 });
     }
 
     /// Messages between the two may have been lost, so a follower asks again.
@@ -120,7 +124,7 @@ impl Relays {
         if self.is_followed(node) && !self.shunned.contains_key(&node) {
             self.shunned.insert(node, cx.after(cx.config.tuning.directory.shun_for));
             cx.counters.relays_shunned += 1;
-            self.lag = self.lag.map(|it| Lag { ticks: 0, ..it });
+            self.lag = self.lag.map(|it| Lag { ticks: 0, silent_ticks: 0, ..it });
             self.review(cx);
         }
     }
@@ -174,9 +178,12 @@ impl Relays {
             self.review(cx);
         }
         self.lag.take_if(|it| it.count <= cx.view.position.count || self.relay.is_none());
-        self.lag = self.lag.map(|it| Lag { ticks: it.ticks + 1, ..it });
+        self.lag =
+            self.lag.map(|it| Lag { ticks: it.ticks + 1, silent_ticks: it.silent_ticks + 1, ..it });
         let patience = cx.pressure.stretch_ticks(tuning.ticks_to_catch_up);
-        let is_behind = self.lag.is_some_and(|it| it.ticks >= patience);
+        // On full machines every relay is late. If their followers all watched etcd, they would be fuller still.
+        let is_behind =
+            self.lag.is_some_and(|it| it.silent_ticks.max(it.ticks / MOST_STRETCH) >= patience);
         let relay = self.relay.filter(|it| is_behind && !self.shunned.contains_key(it));
         let candidate = self.candidate.filter(|it| is_behind || cx.is_past(it.deadline));
         if let Some(node) = relay.or(candidate.map(|it| it.node)) {
@@ -244,4 +251,25 @@ fn possible_relays(cx: &Context) -> Vec<NodeId> {
 
 fn send(cx: &mut Context, to: NodeId, message: RelayMessage) {
     cx.send(to, Traffic::Relay(message));
+}
+
+#[test]
+fn a_late_relay_is_kept_for_longer_than_a_silent_one() {
+    use crate::api::config::{Config, Identity};
+    use crate::time::{Now, WallTime};
+
+    let ticks_to_shun = |delivers: bool| {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let mut relays = Relays { relay: Some(NodeId(2)), ..Relays::default() };
+        relays.note_reached(cx, 100);
+        (1..100).find(|_| {
+            if delivers {
+                relays.spread(cx, Update::empty(cx.view.position));
+            }
+            relays.tick(cx);
+            !relays.shunned.is_empty()
+        })
+    };
+    assert_eq!([false, true].map(ticks_to_shun), [Some(3), Some(12)]);
 }
