@@ -71,7 +71,7 @@ impl Node {
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.partitions, &changes.doors);
             self.front.learn(cx, &changes.doors);
-            self.partitions.outdate_alternatives();
+            self.partitions.outdate_alternatives(cx);
         }
         changes.bans.iter().for_each(|subject| self.partitions.follow_ban(cx, subject));
         if !changes.died.is_empty() {

@@ -14,10 +14,11 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use self::questions::Sequel;
 use self::{leavers::Leavers, questions::Questions, sessions::Sessions, sockets::Picks};
-use crate::api::tuning::gateway::ALTERNATIVES_LAST;
+use crate::api::tuning::gateway::{ALTERNATIVES_LAG_PER_DOOR, ALTERNATIVES_LAST};
 use crate::api::tuning::mail::ITEMS_PER_CHUNK;
 use crate::cluster::routes::Change;
 use crate::context::{self, Context};
@@ -35,7 +36,8 @@ pub(crate) struct Partitions {
     all: Vec<Remote>,
     /// As they were last told.
     outlook: Option<Outlook>,
-    alternatives_until: Instant,
+    alternatives_found: Instant,
+    alternatives_last: Duration,
     pools: Pools,
     sessions: Sessions,
     picks: Picks,
@@ -137,20 +139,25 @@ impl Partitions {
         }
     }
 
-    /// Has the next tick look for the alternatives again, since members or doors have changed.
-    pub(crate) fn outdate_alternatives(&mut self) {
-        self.alternatives_until = Instant::default();
+    /// Has it look for the alternatives again, since members or doors have changed. A look passes all doors, and in a
+    /// large cluster's drain they change all the time.
+    pub(crate) fn outdate_alternatives(&mut self, cx: &Context) {
+        let lag = ALTERNATIVES_LAG_PER_DOOR * cx.config.doors.doors.len() as u32;
+        self.alternatives_last = lag.min(ALTERNATIVES_LAST);
     }
 
     fn tell_alternatives(&mut self, cx: &Context) {
-        self.alternatives_until = cx.after(ALTERNATIVES_LAST);
+        (self.alternatives_found, self.alternatives_last) = (cx.now.instant, ALTERNATIVES_LAST);
         self.tell_all(Instruction::Alternatives(Arc::new(alternatives::find(cx))));
     }
 
     pub(crate) fn tick(&mut self, cx: &Context, counts_stragglers: bool) {
         self.tell_outlook(cx);
         // A drain keeps learning which nodes are full.
-        if cx.is_past(self.alternatives_until) || cx.is_cordoned() {
+        if cx.is_cordoned() {
+            self.outdate_alternatives(cx);
+        }
+        if cx.is_past(self.alternatives_found + self.alternatives_last) {
             self.tell_alternatives(cx);
         }
         let look = cx.ticks_of_look();

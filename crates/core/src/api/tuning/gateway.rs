@@ -61,3 +61,5 @@ pub(crate) const OLDER_BEARER_BYTES: usize = 128 << 10;
 pub(crate) const TICKS_TO_REVIEW_SESSIONS: usize = 32;
 /// The list of other doors or nodes that clients are told of is made again after so long, even if no member or door has changed.
 pub(crate) const ALTERNATIVES_LAST: Duration = secs(2);
+/// After a change it is kept until it is this old for each door. The more doors there are, the less one of them matters.
+pub(crate) const ALTERNATIVES_LAG_PER_DOOR: Duration = super::ms(2);
