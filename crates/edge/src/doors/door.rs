@@ -94,14 +94,15 @@ impl Door {
     }
 
     fn pick(&mut self, most: usize, table: &mut Tables, kernel: &Kernel) {
-        // Connections that wait to be accepted count as still here, so find out whether there are
-        // any.
-        self.listener.note();
-        let now = Instant::now();
-        self.accept(table, now);
         let Some(diversion) = &mut self.diversion else { return };
-        let connections = diversion.pick(most, table, kernel);
-        let left = diversion.left(now) + usize::from(self.listener.due.is_some());
+        let (connections, now) = (diversion.pick(most, table, kernel), Instant::now());
+        // Connections that wait to be accepted count as still here. To ask for one costs as much as moving it.
+        if diversion.left(now) == 0 {
+            self.listener.note();
+            self.accept(table, Instant::now());
+        }
+        let left = self.diversion.as_ref().map_or(0, |it| it.left(now));
+        let left = left + usize::from(self.listener.due.is_some());
         table
             .events
             .push_back(EdgeEvent::Door(self.ownership, DoorEvent::Picked { connections, left }));
