@@ -50,6 +50,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Segments](segments.md): a log whose replicas are listed in the directory. *Partly superseded.*
 - [Replication](replication.md): why plain quorum appends replaced raft-rs. *Partly superseded.*
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
+- [Groups of actors](members.md): an address that no earlier build can read, and why one commit holds for a group and not for a shard.
 - [Seats](seats.md): clients on their actors' own nodes, and shards that follow doors.
 - [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce. *Partly superseded.*
 - [Pools](pools.md): why each awake group of a pool is a shard of its own, and no id changes.

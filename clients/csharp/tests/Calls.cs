@@ -36,6 +36,8 @@ namespace Decant.Tests
             var client = GameLoop.Connect();
             await Check.Fails(client.Join("player/other").WhenJoined(), Scope.Channel, Code.Denied);
             Check.Throws<ArgumentException>(() => client.Join("lobby"));
+            Check.Throws<ArgumentException>(() => client.Join("/coach/other/room"));
+            await Check.Fails(client.Join("/coach/other/room/7").WhenJoined(), Scope.Channel, Code.Denied);
             Check.Throws<ArgumentException>(() => client.Join("lobby/a\n"));
 
             var lobby = client.Join("lobby/failures");

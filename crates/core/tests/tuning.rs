@@ -16,7 +16,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("actor/clients/views/maker.rs", &["VERSIONS"]),
     ("api/disk.rs", &["READ_FORMATS"]),
     ("api/front.rs", &["MAX_DOORS", "PREFIX"]),
-    ("ids.rs", &["MOST_PARTS", "PARTITIONS", "PLACE_BITS"]),
+    ("ids.rs", &["IN_GROUP", "MOST_PARTS", "PARTITIONS", "PLACE_BITS"]),
     ("version.rs", &["OF_PEERS"]),
     ("encoding.rs", &["VERSION_BYTES"]),
     ("cold_storage/catalog.rs", &["AWAKE"]),

@@ -35,6 +35,8 @@ test("a failure costs only its own message or channel", async () => {
   const client = await Client.connect(config);
   await assert.rejects(client.join("player/other"), { scope: "channel", code: "denied" });
   await assert.rejects(client.join("lobby"), TypeError);
+  await assert.rejects(client.join("/coach/other/room"), TypeError);
+  await assert.rejects(client.join("/coach/other/room/7"), { scope: "channel", code: "denied" });
 
   const failed: [number, DecantError["code"]][] = [];
   const lobby = await client.join("lobby/failures", {

@@ -210,6 +210,19 @@ async fn an_operator_looks_at_an_actor_of_another_node() {
     page.shows("#actor-state", &u64::MAX.to_string()).await;
     page.shows("#actor-state", "<img src=x").await;
     page.photograph("dashboard-actor", "light").await;
+
+    fleet.world().owners.insert("/pet/rex/player/ann".parse().unwrap(), 3);
+    page.evaluate("document.querySelector('#actor').close()").await;
+    page.evaluate("document.querySelector('#find-name').select()").await;
+    page.call("Input.insertText", json!({ "text": "/pet/rex/player/ann" })).await;
+    page.click("#find button").await;
+    page.shows("#actor-facts", "beside").await;
+    page.click("#actor-facts button").await;
+    page.shows("#actor-facts", "node-4").await;
+    assert_eq!(
+        page.evaluate("document.querySelector('#actor-name').textContent").await,
+        "player/ann"
+    );
     page.close().await;
 }
 

@@ -66,7 +66,7 @@ impl Players {
 }
 
 impl Host {
-    /// Whether this tombstone's group has no room for one more. Those that are in a visit may be starting, and count.
+    /// Whether this actor's group has no room for one more. Those that are in a visit may be starting, and count.
     pub(super) fn is_group_full(&self, id: ActorId) -> bool {
         let (actors, group) = (&self.actors, Range::group(id));
         let awake = actors.ids(group).take(MAX_GROUP_WITH_TOMBSTONES).count();

@@ -92,8 +92,8 @@ impl Host {
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger(cx);
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config);
-        let may_start =
-            self.actors.tombstones().contains(&id) || self.actors.agenda.sweeps_slept(id).is_some();
+        // One that is yet to be restored may turn out to be a tombstone.
+        let may_start = self.actors.get(id).is_some_and(|it| it.is_tombstone || it.actor.is_none());
         let is_group_full = may_start && self.is_group_full(id);
         let sweeps_slept = self.actors.agenda.take_sweeps_slept(id);
         let report = self.actors.spare.report();
