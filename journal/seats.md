@@ -13,7 +13,8 @@ The control loop then asks it to hand over, with the list and the pace that drai
 
 - **The right node is enough.** A client that has reached its actor's node through another of that node's doors stays. That is three in four of 1/N of the clients, and a drain may part those.
   To ask them too, the gateway would have to know each socket's door.
-- **A rest, and no count of bounces.** A connection that has resumed a seated channel waits 10 s before it is asked. That bounds the handshakes whatever the cause: a hostile player, a restless actor, or URLs that all lead to one node.
+- **A rest, and no count of bounces.** A connection that isn't its session's first waits 10 s before it is asked. That bounds the handshakes whatever the cause: a hostile player, a restless actor, or URLs that all lead to one node.
+  At first the rest belonged to the seat, so a player who left one match before it joined the next never rested.
 - **Each client counts as many as there are nodes,** against the target's last report. At first it counted as one. A story then sent 15 clients to a node that had room for 14, since every sender saw the same room.
 
 ## Keeping them together

@@ -163,19 +163,16 @@ impl Partitions {
         to: Option<(NodeId, Option<String>)>,
     ) {
         self.leavers.open.insert(id, to.as_ref().map(|it| it.0));
-        let url =
-            to.or_else(|| Some((emptiest_node(cx, |_| false)?, None))).and_then(|(node, url)| {
-                // Every node that drains at this time makes the same choice, and any node may be filling the same seats.
-                let count = if url.is_some() && !cx.is_cordoned() {
-                    cx.view.totals.active
-                } else {
-                    cx.drains.size()
-                };
-                let member = cx.view.member(node).filter(|_| clients_dial_nodes(cx));
-                let url = url.or_else(|| Some(member?.identity().client_url.clone()))?;
-                cx.peers.add_clients(node, count.max(1) as u64, cx.now.instant);
-                Some(url)
-            });
+        let to = to.or_else(|| Some((emptiest_node(cx, |_| false)?, None)));
+        // Every node that drains at this time makes the same choice, and any node may be filling the same seats.
+        let is_seat = !cx.is_cordoned() && matches!(to, Some((_, Some(_))));
+        let senders = if is_seat { cx.view.totals.active } else { cx.drains.size() };
+        let url = to.and_then(|(node, url)| {
+            let member = cx.view.member(node).filter(|_| clients_dial_nodes(cx));
+            let url = url.or_else(|| Some(member?.identity().client_url.clone()))?;
+            cx.peers.add_clients(node, senders.max(1) as u64, cx.now.instant);
+            Some(url)
+        });
         self.tell(id.partition(), Instruction::Leave(Leave::Ask(id, url)));
     }
 

@@ -1,6 +1,7 @@
 //! Clients that connect to their actors' own nodes, and stay with them.
 
 use decant_core::api::operator::Command;
+use decant_core::ids::Range;
 
 use super::stage::{Seat, tell_balanced};
 use crate::agenda::SECOND;
@@ -135,6 +136,62 @@ fn actors_follow_their_doors_to_a_new_node_and_after_a_restart() {
 }
 
 #[test]
+fn a_larger_node_gets_more_cells_and_a_canary_only_its_share() {
+    tell_balanced(
+        |plan| {
+            with_cells(plan);
+            plan.config.doors.doors = (0..48).map(door).collect();
+        },
+        |world| {
+            let (canary, large) = (world.add_machine(), world.add_machine());
+            world.machines[canary].canary_millionths = Some(20_000);
+            world.start(canary);
+            world.plan.config.workers *= 4;
+            world.start(large);
+            world.run_for(2 * SECOND)?;
+            world.wait_until("the cluster doesn't settle", World::unrest)?;
+            let mut share = |host| -> Result<f64, Violation> {
+                Ok(world.status(host)?.ranges.into_iter().map(Range::share).sum())
+            };
+            let shares = (share(canary)?, share(large)?);
+            ensure!(shares.0 <= 0.02 && shares.1 > 0.35, Progress, "their shares are {shares:?}");
+            let (table, moves) = (world.seat_libraries()?, world.count_steps("opened"));
+            world.run_for(15 * SECOND)?;
+            ensure!(world.count_steps("opened") == moves, Undisturbed, "shards go on moving");
+            world.expect_together(&table)
+        },
+    );
+}
+
+#[test]
+fn a_home_that_is_full_holds_up_neither_a_drain_nor_a_roll() {
+    tell_balanced(with_cells, |world| {
+        let table = world.seat_libraries()?;
+        let full = world.add_machine();
+        world.machines[full].max_actors = 1;
+        world.start(full);
+        world.run_for(2 * SECOND)?;
+        world.wait_until("the cluster doesn't settle", World::unrest)?;
+        world.restart_by_a_drain(1)?;
+        ensure!(world.status(full)?.actors <= 1, Undisturbed, "it is overfilled");
+        table.iter().try_for_each(|(_, seat)| world.ask(*seat, Deed::Nothing))
+    });
+}
+
+#[test]
+fn actors_leave_a_draining_node_though_its_doors_find_no_taker() {
+    tell_balanced(with_cells, |world| {
+        world.seat_plain_clients()?;
+        (0..5).for_each(|host| world.refuse_sockets_at(host));
+        world.order_drain(1, Command::Drain);
+        world.run_for(12 * SECOND)?;
+        ensure!(world.status(1)?.ranges.is_empty(), Progress, "its actors wait for its doors");
+        world.take_sockets_again();
+        world.until_safe(1, 60 * SECOND).map(drop)
+    });
+}
+
+#[test]
 fn a_crash_parts_clients_from_their_actors_only_for_a_while() {
     tell_balanced(with_cells, |world| {
         let table = world.seat_libraries()?;
@@ -161,11 +218,11 @@ fn a_client_with_seats_on_many_nodes_stays_at_one() {
 fn a_player_who_keeps_changing_matches_is_handed_over_once_in_a_rest() {
     tell_balanced(with_cells, |world| {
         let (player, began) = (world.add_player(false), world.now());
-        let mut seat = world.try_to_sit(player, 0)?;
-        for actor in matches().cycle().take(100) {
-            let next = world.try_to_sit(player, actor)?;
-            world.ask(next, Deed::Nothing)?;
-            world.stand_up(std::mem::replace(&mut seat, next))?;
+        for actor in matches().cycle().take(60) {
+            let seat = world.try_to_sit(player, actor)?;
+            world.ask(seat, Deed::Nothing)?;
+            world.run_for(SECOND / 4)?;
+            world.stand_up(seat)?;
             world.run_for(SECOND / 4)?;
         }
         world.expect_dials(2 + ((world.now() - began) / (10 * SECOND)) as usize)

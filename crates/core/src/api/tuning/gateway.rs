@@ -15,7 +15,7 @@ variable! {
     ask_again_after: Duration = secs(3), drawn from secs(1) => secs(3);
     /// A client goes to a seat at most once in this time.
     seat_rest: Duration = secs(10), drawn from ms(200) => secs(10);
-    /// Tokens that were issued together expire together, and their reminders must not fill a pass. Nor must reviews of seats.
+    /// Tokens that were issued together expire together, and their reminders must not fill a pass.
     reminders_per_tick: usize = 500, drawn from 1 => 500;
 }
 
@@ -25,6 +25,8 @@ pub(crate) const STEPS_PER_REFRESH: u32 = 16;
 pub(crate) const CHANNELS_PER_DIGEST: usize = 128;
 /// How many channels a player's connection may have open.
 pub(crate) const PLAYER_CHANNELS: usize = 64;
+/// How often `seat_rest` doubles for a client that stays though it is asked.
+pub(crate) const MOST_DOUBLINGS_OF_REST: u8 = 6;
 /// An actor with more open sessions than this has no seat for another, so a large audience stays spread.
 pub const MOST_SEATS: u8 = 200;
 /// How many channels a backend's may.
@@ -57,7 +59,7 @@ pub(crate) const FIRST_REMINDER: Duration = secs(60);
 pub(crate) const REMINDER_PAUSES: (Duration, Duration) = (secs(20), secs(600));
 /// A player's connection keeps this much of the claims from before renewals. Beyond that, the messages that still wait are void.
 pub(crate) const OLDER_BEARER_BYTES: usize = 128 << 10;
-/// In so many ticks a partition looks at all its sessions, to tell the control loop which it may forget.
+/// In so many ticks a partition looks at all its sessions, to tell the control loop which it may forget, and which have a seat elsewhere.
 pub(crate) const TICKS_TO_REVIEW_SESSIONS: usize = 32;
 /// The list of other doors or nodes that clients are told of is made again after so long, even if no member or door has changed.
 pub(crate) const ALTERNATIVES_LAST: Duration = secs(2);
