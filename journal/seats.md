@@ -30,6 +30,36 @@ The price is that a node's share is a whole number of doors, and that a new list
 
 A draining node's shard waits for its door's record to name a target. It does so for 10 s at most, and for a third of the deadline, so a door without a taker holds up no actor for long.
 
+## What it gains
+
+These ran in turn on 32 cores of an AMD EPYC, with `--snapshots folder`, and passed all checks. One build played both sides. "With" sets `seats` on the rooms and `player_beside_joined` on their clients,
+so it has [groups](groups.md) too. The machine's host was contended: its cores waited for 4 to 7 s in each second. So trust the counts, and not the waits. Costs include the drain.
+
+| `fleet-60` on 11 cores, one run each | without | with | goal |
+| --- | --- | --- | --- |
+| messages that cross no link, after a quarter has drained | 2% | 95% | 90% |
+| players whom the drain affects | 58% | 27% | 30% |
+| CPU time for a message, µs | 425 | 312 | 319 |
+| writes to links for a message | 2.17 | 0.78 | |
+| bytes between zones for a message | 1,216 | 950 | 700 |
+| main number, ms; slowest drain, s | 6,239; 25.9 | 511; 11.7 | |
+
+| `third-of-the-fleet`, three runs each | without | with | goal |
+| --- | --- | --- | --- |
+| messages that cross no link, after the drain | 9 to 10% | 94% | |
+| players whom the drain affects | 70 to 71% | 38% | |
+| CPU time for a message, µs | 331, 330, 337 | 300, 305, 293 | |
+| bytes between zones for a message | 1,217, 1,186, 1,175 | 978, 977, 967 | |
+| what a player's actor adds to the median, ms | 12.5, 11.0, 10.9 | 1.1, 0.7, 0.1 | 0.3 |
+| main number, ms | 363, 240, 167 | 184, 206, 199 | a third lower |
+| dials after the warm-up | 705 | 4,528 to 4,585 | |
+
+- **The main number of `third-of-the-fleet` misses its goal.** Its median is 17% lower, which is within the noise: on a quiet machine it is 30 to 60 ms without seats.
+  The workload also takes the gain back, since it gives each node 1.7 times what it used in the warm-up. That was 1.6 cores with seats, and 1.7 to 1.8 without.
+- **The bytes between zones miss theirs.** Most of what is left is the log on its way to two other zones, which no placement changes.
+- **`fleet-60` gains so much because it no longer fills its cores.** Its nodes took 4.5 of the 11 before the drain, in place of 6.9.
+- By arithmetic, 2,900 of the further dials are players who have changed matches. About 1,000 had reached their match's node by another door, so the drain parted them.
+
 ## Not built
 
 Behind a front, the hash picks the door. A port for each door would need the forwarder to know, without state, which port a reply belongs to. So each door would have to listen on two ports, and move the sockets of both.
