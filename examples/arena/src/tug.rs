@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant::{
     Actor, Address, Client, Context, Create, Handle, HasView, Inbox, Message, Missed, Presence,
-    Ref, SessionId, data, message,
+    Ref, SessionId, Tags, data, message,
 };
 
 use crate::player::{Finished, Found, Player};
@@ -53,6 +53,11 @@ impl Actor for Match {
     const REAL_TIME: bool = true;
     const PRESENCE: bool = true;
     const CREATE: Create = Create::OnlyBy(&[Start::NAME]);
+    const TAGS: &[&str] = &["player"];
+
+    fn tags(&self, tags: &mut Tags) {
+        tags.add_all("player", self.teams.iter().flatten().map(Ref::key));
+    }
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.internal::<Start>().internal::<Step>().public::<Pull>().view();

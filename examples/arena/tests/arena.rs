@@ -45,6 +45,8 @@ fn two_parties_meet_and_the_winners_are_paid_once_through_crashes() {
     world.ask(&cat.party, Play {}).unwrap();
     let [found] = &world.received::<Found>(&dan.account)[..] else { panic!("no one match") };
     assert!(world.join(&found.game, "eve").is_err());
+    let matches_of_bob = |world: &World| world.find(Match::query().with("player", "bob")).actors;
+    assert!(matches_of_bob(world).iter().map(|it| &it.key).eq([found.game.key()]));
     let [left, right] = ["ann", "cat"].map(|name| world.join(&found.game, name).unwrap());
     world.drop_out(&right);
     world.advance(2 * STEP);
@@ -58,7 +60,7 @@ fn two_parties_meet_and_the_winners_are_paid_once_through_crashes() {
             world.crash();
         }
     }
-    assert!(world.state(&found.game).is_none());
+    assert!(world.state(&found.game).is_none() && matches_of_bob(world).is_empty());
     assert_eq!([&ann, &bob, &cat, &dan].map(|it| items(world, it, "medal")), [1, 1, 0, 0]);
 }
 
