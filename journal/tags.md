@@ -66,4 +66,5 @@ the crash and 68 ms in the drain. A roll to a new `TAGS_VERSION` took 42 s, and 
 ## What went wrong
 
 - A sleeper that a release had outdated kept all answers incomplete if it woke before it was read, since its row stays until it sleeps again. A waking now voids the row's label.
+- A deleted actor's tags could stay in the store for good. A whole index had its old row before the new one, and an index of one object is never written again.
 - In a roll, a sleeper that moves between two builds is labelled anew each time, and answers may be incomplete until the roll ends. Labels for both builds would double the index.

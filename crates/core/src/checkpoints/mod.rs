@@ -265,17 +265,19 @@ impl Checkpoints {
 }
 
 fn pack(index: ObjectId, mut records: Vec<u8>, mut items: Vec<Item>, base: Base) -> Packed {
+    items.sort_unstable_by_key(|item| item.actor);
     match base {
         Base::Changes(changes) => records.extend(changes),
         Base::Whole(catalogs) => {
             let stored = catalogs
                 .iter()
                 .flat_map(|it| it.within(Range::ALL))
+                // A row that is replaced below may have the tags of a deleted actor.
+                .filter(|(id, _)| items.binary_search_by_key(id, |item| item.actor).is_err())
                 .map(|(id, place)| Record::Stored(id, place));
             stored.for_each(|record| encode_into(&mut records, &record));
         }
     }
-    items.sort_unstable_by_key(|item| item.actor);
     // Sleepers get objects of their own. Among actors that soon change again, they would be left in
     // a mostly dead object, be compacted into the next such object, and so on for ever.
     let (awake, asleep): (Vec<_>, _) = items.into_iter().partition(|it| it.wake == Wake::Now);
