@@ -55,6 +55,7 @@ mod searches;
 mod stop_record;
 
 pub use front::{Ending as ForwarderEnding, Forwarder};
+pub use hosts::{Batch, HostPartition, Orders};
 pub use node::Node;
 pub use old_log::OldLog;
 pub use partition::Partition;

@@ -44,11 +44,6 @@ impl<T> Queue<T> {
         }
         Some(item)
     }
-
-    /// Some of the items that leave next, in order.
-    pub(crate) fn head(&self) -> &VecDeque<T> {
-        &self.first
-    }
 }
 
 #[cfg(test)]
@@ -65,10 +60,9 @@ mod tests {
                 plain.push_back((round, item));
             }
             for _ in 0..rng.usize(..4 * ITEMS_PER_CHUNK) {
-                assert_eq!(queue.head().front(), plain.front());
                 assert_eq!(queue.pop(), plain.pop_front());
             }
-            assert_eq!(queue.head().is_empty(), plain.is_empty());
+            assert_eq!(queue.first.is_empty(), plain.is_empty());
         }
     }
 

@@ -90,15 +90,57 @@ pub(crate) struct Requests {
     trial: Option<(RequestId, Option<bool>)>,
     /// Whether the store serves the node's neighbours and not itself, so that it borrows their reads.
     pub(crate) is_lacking: bool,
-    /// Such reads, which say nothing of its own way to the store, and whether each has failed.
-    borrowed: BTreeMap<RequestId, bool>,
+    /// Such reads, which say nothing of its own way to the store, and why each has failed. A host borrows
+    /// all of its reads, from the control loop.
+    borrowed: BTreeMap<RequestId, Option<String>>,
+    /// What that loop has told it.
+    is_node_troubled: bool,
     new_borrowed: Vec<Read>,
     /// Its own reads, each with the time from which a neighbour makes it too, and those that one is making.
     hedges_due: VecDeque<(Instant, Read)>,
     hedged: BTreeSet<RequestId>,
 }
 
+/// The reply to a read, unless there is no such object, or else why it has failed.
+pub(crate) type ReadOutcome = Result<Option<ObjectReply>, String>;
+
+/// What a host must know of its node's way to the store.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct StoreHealth {
+    answered_at: Instant,
+    read_at: Instant,
+    is_stale: bool,
+    is_troubled: bool,
+}
+
 impl Requests {
+    pub(crate) fn health(&self, now: Instant) -> StoreHealth {
+        let Self { answered_at, read_at, .. } = *self;
+        let (is_stale, is_troubled) = (self.is_stale(), self.is_troubled(now));
+        StoreHealth { answered_at, read_at, is_stale, is_troubled }
+    }
+
+    pub(crate) fn follow(&mut self, node: StoreHealth) {
+        (self.answered_at, self.read_at) = (node.answered_at, node.read_at);
+        (self.checks.is_stale, self.is_node_troubled) = (node.is_stale, node.is_troubled);
+    }
+
+    /// Ends a read that is made for a host, once a try has an outcome.
+    pub(crate) fn take_first_outcome(&mut self, id: RequestId) -> Option<ReadOutcome> {
+        let Some(why) = self.failure(id).map(str::to_owned) else { return self.reply(id).map(Ok) };
+        self.abandon(id);
+        Some(Err(why))
+    }
+
+    /// Takes in such an outcome, unless the read was abandoned.
+    pub(crate) fn take_outcome(&mut self, id: RequestId, outcome: ReadOutcome) {
+        match (self.borrowed.remove(&id), outcome) {
+            (None, _) => {}
+            (_, Ok(reply)) => _ = self.replies.insert(id, reply),
+            (_, Err(why)) => _ = self.borrowed.insert(id, Some(why)),
+        }
+    }
+
     /// Also returns whether the request may be sent now. If not, it is among the
     /// [`repeats`](Self::repeats) once it may.
     pub(crate) fn add(
@@ -206,7 +248,7 @@ impl Requests {
     pub(crate) fn add_borrowed(&mut self, object: ObjectId, range: Range<u64>) -> RequestId {
         self.made += 1;
         let id = RequestId(self.made);
-        self.borrowed.insert(id, false);
+        self.borrowed.insert(id, None);
         self.new_borrowed.push((id, object, range));
         id
     }
@@ -238,17 +280,16 @@ impl Requests {
     }
 
     pub(crate) fn awaits_borrowed(&self, id: RequestId) -> bool {
-        self.borrowed.get(&id) == Some(&false) || self.hedged.contains(&id)
+        self.borrowed.get(&id) == Some(&None) || self.hedged.contains(&id)
     }
 
     /// Takes in the bytes of a borrowed read, or its failure.
     pub(crate) fn end_borrowed(&mut self, id: RequestId, bytes: Option<Bytes>) {
-        let has_won = self.hedged.remove(&id) && bytes.is_some() && self.open.remove(&id).is_some();
-        match (has_won || self.borrowed.remove(&id).is_some(), bytes) {
-            (false, _) => {}
-            (_, Some(bytes)) => _ = self.replies.insert(id, Some(ObjectReply::Data(bytes))),
-            (_, None) => _ = self.borrowed.insert(id, true),
+        if self.hedged.remove(&id) && bytes.is_some() && self.open.remove(&id).is_some() {
+            self.borrowed.insert(id, None);
         }
+        let reply = bytes.map(|it| Some(ObjectReply::Data(it)));
+        self.take_outcome(id, reply.ok_or_else(|| NOT_BORROWED.into()));
     }
 
     pub(crate) fn handle(
@@ -352,7 +393,7 @@ impl Requests {
     /// Why the last try of this request failed.
     pub(crate) fn failure(&self, id: RequestId) -> Option<&str> {
         match self.borrowed.get(&id) {
-            Some(has_failed) => has_failed.then_some(NOT_BORROWED),
+            Some(failure) => failure.as_deref(),
             None => self.open.get(&id)?.failure.as_deref(),
         }
     }
@@ -407,6 +448,10 @@ impl Requests {
         self.open.remove(&id);
         self.borrowed.remove(&id);
         self.replies.remove(&id);
+    }
+
+    pub(crate) fn is_troubled(&self, now: Instant) -> bool {
+        self.is_node_troubled || self.trouble(now).is_some()
     }
 
     /// What is wrong with the store, if anything is.

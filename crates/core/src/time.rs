@@ -80,7 +80,7 @@ fn micros(span: Duration) -> u64 {
 }
 
 /// How long something has lately taken, estimated as TCP does it (RFC 6298).
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub(crate) struct RoundTrip {
     /// The smoothed time and its mean deviation, once there is a sample.
     estimate: Option<(Duration, Duration)>,

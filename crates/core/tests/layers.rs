@@ -54,3 +54,15 @@ fn only_the_node_changes_the_facts() {
         assert!(may || !before_tests.contains(".facts_mut("), "{}", source.file.display());
     }
 }
+
+/// A host's context has these too, but nothing ever happens to them there.
+#[test]
+fn a_host_uses_nothing_that_only_the_control_loop_has() {
+    let parts =
+        ["paths", "lookups", "drains", "waits", "request", "writes.abandon", "store.trouble"];
+    for source in sources(env!("CARGO_MANIFEST_DIR")) {
+        let is_of_a_host = ["host", "handoff"].contains(&&*source.path[0]);
+        let used = parts.iter().find(|it| source.code.contains(&format!("cx.{it}")));
+        assert!(!is_of_a_host || used.is_none(), "{} uses {used:?}", source.file.display());
+    }
+}

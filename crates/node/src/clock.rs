@@ -1,11 +1,11 @@
 //! The clocks that the protocol is handed.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use decant_core::time::{self, Now, WallTime};
 
-use crate::tuning::event_loop::STALL_IN_A_READING;
+use crate::tuning::event_loop::{BULK_TIME, STALL_IN_A_READING};
 
 /// How many microseconds the protocol's wall time is ahead of this machine's clock. A process has one node.
 static CORRECTION: AtomicI64 = AtomicI64::new(0);
@@ -58,6 +58,17 @@ impl Clock {
     pub(crate) fn instant_of(&self, deadline: time::Instant) -> Option<Instant> {
         let span = deadline.since(time::Instant::default());
         (deadline != time::Instant::NEVER).then(|| self.origin + span)
+    }
+}
+
+/// Bulk work gets a quarter as long as the pass has taken before it, for `reading` events, for its tick and for
+/// its visits. Otherwise a busy node would take one step of a move in each pass.
+pub(crate) fn bulk_budget(now: Instant, reading: Duration) -> impl FnMut() -> bool {
+    let end_from = move |first| (now + BULK_TIME).max(first + (reading + (first - now)) / 4);
+    let mut until = None;
+    move || {
+        let at = Instant::now();
+        at < *until.get_or_insert_with(|| end_from(at))
     }
 }
 

@@ -6,12 +6,13 @@ use std::{
         Arc, Condvar, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use decant_core::{
+    Batch, HostPartition,
     api::operator::{Command, NodeStatus, Refusal, Reply},
-    driver::Event,
+    driver::{Event, Job},
 };
 use mio::{Registry, Token, Waker};
 use tokio::sync::oneshot;
@@ -25,6 +26,13 @@ pub(crate) enum Input {
     Event(Event),
     Command(Command, Replier),
     Clients(Gathered),
+    /// What a host's thread has done, what it leaves to the workers, and how much more CPU time it has used.
+    Host {
+        batches: Vec<Batch>,
+        jobs: Vec<Job>,
+        cpu: Duration,
+    },
+    HostIsBack(usize, Box<HostPartition>),
     /// Workers have finished jobs.
     Results,
     /// The certificates for peers were replaced.

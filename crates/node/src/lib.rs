@@ -43,6 +43,7 @@ mod files;
 mod findings;
 mod forwarder;
 mod health;
+mod host_threads;
 mod http;
 #[cfg(linux)]
 mod huge_pages;

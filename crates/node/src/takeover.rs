@@ -1,4 +1,4 @@
-//! Running cheap turns on the event loop's own thread, without ever letting one hold the loop up.
+//! Running cheap turns on the thread of the event loop or of a host, without ever letting one hold that loop up.
 //!
 //! Handing a turn to a worker costs more than most turns do. But any turn may turn out to be slow,
 //! or never end. So the thread puts the loop down for as long as it runs a job. If the loop is still
@@ -22,39 +22,54 @@ use crate::tuning::event_loop::SHORTEST_GAP;
 use crate::tuning::workers::STACK_BYTES;
 use crate::{
     allocator,
-    event_loop::{Ending, EventLoop},
     inbox::Input,
     sleeper::Countdown,
     stalls::Stopwatch,
-    workers::Runner,
+    workers::{OwnJobs, Runner},
 };
 
-type Outcome = io::Result<(Ending, Box<EventLoop>)>;
+/// A loop that runs some jobs in the middle of each pass.
+pub(crate) trait Loop: Send + 'static {
+    type Ending: Send;
+    /// As the record of stalls calls it.
+    const NAME: &str;
 
-struct Takeover {
-    state: Mutex<State>,
+    fn thread_name(&self) -> String;
+    fn own_jobs(&mut self) -> &mut OwnJobs;
+    /// Takes in what has happened, and lets the protocol work. `deadline` is when it was due.
+    fn begin_pass(&mut self, stopwatch: &mut Stopwatch, deadline: Instant) -> io::Result<()>;
+    /// Acts on the results of its own jobs.
+    fn end_pass(&mut self, stopwatch: &mut Stopwatch) -> io::Result<Option<Self::Ending>>;
+    /// Returns the deadline that the wait had.
+    fn wait(&mut self) -> io::Result<Instant>;
+}
+
+type Ended<L> = (<L as Loop>::Ending, Box<L>);
+
+struct Takeover<L: Loop> {
+    state: Mutex<State<L>>,
     /// It runs only while the loop's thread runs jobs, so the sentinel sleeps unless those take long.
     countdown: Countdown,
     gap: Duration,
 }
 
-#[derive(Default)]
-struct State {
+struct State<L: Loop> {
     /// The loop, while its thread runs this job.
-    put_down: Option<(Box<EventLoop>, JobId)>,
+    put_down: Option<(Box<L>, JobId)>,
     /// Counts those jobs.
     jobs: u64,
     /// That count when the countdown began, and when that was.
     watched: Option<(u64, Instant)>,
     /// A thread that waits for the loop.
-    spare: Option<mpsc::Sender<Box<EventLoop>>>,
-    outcome: Option<Outcome>,
+    spare: Option<mpsc::Sender<Box<L>>>,
+    outcome: Option<io::Result<Ended<L>>>,
 }
 
 /// Runs the loop until it ends. The calling thread is the sentinel.
-pub(crate) fn run(event_loop: EventLoop, commit_interval: Duration) -> Outcome {
+pub(crate) fn run<L: Loop>(event_loop: L, commit_interval: Duration) -> io::Result<Ended<L>> {
     let (countdown, gap) = (Countdown::new()?, commit_interval.max(SHORTEST_GAP));
-    let takeover = Arc::new(Takeover { state: Mutex::default(), countdown, gap });
+    let state = State { put_down: None, jobs: 0, watched: None, spare: None, outcome: None };
+    let takeover = Arc::new(Takeover { state: state.into(), countdown, gap });
     takeover.spawn(Box::new(event_loop))?;
     loop {
         takeover.countdown.wait()?;
@@ -72,7 +87,7 @@ pub(crate) fn run(event_loop: EventLoop, commit_interval: Duration) -> Outcome {
             takeover.watch(&mut state);
             continue;
         };
-        event_loop.leave_behind(job);
+        event_loop.own_jobs().leave_behind(job);
         match state.spare.take() {
             Some(spare) => spare.send(event_loop).expect("the spare waits until it is taken"),
             None => takeover.spawn(event_loop)?,
@@ -80,9 +95,9 @@ pub(crate) fn run(event_loop: EventLoop, commit_interval: Duration) -> Outcome {
     }
 }
 
-impl Takeover {
+impl<L: Loop> Takeover<L> {
     /// Has the sentinel look after one gap.
-    fn watch(&self, state: &mut State) {
+    fn watch(&self, state: &mut State<L>) {
         state.watched = Some((state.jobs, Instant::now()));
         self.countdown.set(Some(self.gap));
     }
@@ -95,30 +110,27 @@ impl Takeover {
         }
     }
 
-    fn spawn(self: &Arc<Self>, event_loop: Box<EventLoop>) -> io::Result<()> {
-        let takeover = self.clone();
+    fn spawn(self: &Arc<Self>, event_loop: Box<L>) -> io::Result<()> {
+        let (takeover, name) = (self.clone(), event_loop.thread_name());
         let run = move || {
-            let panicked = |_| Err(io::Error::other("the event loop panicked"));
+            let panicked = |_| Err(io::Error::other(format!("{} panicked", L::NAME)));
             let carried = catch_unwind(AssertUnwindSafe(|| takeover.carry(event_loop)));
             if let Some(outcome) = carried.unwrap_or_else(panicked).transpose() {
                 takeover.lock().outcome = Some(outcome);
                 takeover.countdown.set(Some(Duration::ZERO));
             }
         };
-        thread::Builder::new().name("loop".into()).stack_size(STACK_BYTES).spawn(run).map(drop)
+        thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run).map(drop)
     }
 
     /// Runs passes until the loop ends, or until this thread is needed no more.
-    fn carry(
-        &self,
-        mut event_loop: Box<EventLoop>,
-    ) -> io::Result<Option<(Ending, Box<EventLoop>)>> {
-        let mut runner = event_loop.workers.runner()?;
+    fn carry(&self, mut event_loop: Box<L>) -> io::Result<Option<Ended<L>>> {
+        let mut runner = event_loop.own_jobs().runner()?;
         allocator::purge_in_the_background();
-        let (mut stopwatch, mut deadline) = (Stopwatch::new("the loop"), Instant::now());
+        let (mut stopwatch, mut deadline) = (Stopwatch::new(L::NAME), Instant::now());
         loop {
             event_loop.begin_pass(&mut stopwatch, deadline)?;
-            while let Some(job) = event_loop.next_own_job() {
+            while let Some(job) = event_loop.own_jobs().take_next() {
                 let Some(picked_up) = self.run_job(event_loop, &mut runner, job, &mut stopwatch)
                 else {
                     return Ok(None);
@@ -137,11 +149,11 @@ impl Takeover {
     /// Returns the loop. If another thread has picked it up meanwhile, that is later or never.
     fn run_job(
         &self,
-        event_loop: Box<EventLoop>,
+        event_loop: Box<L>,
         runner: &mut Runner,
         job: Job,
         stopwatch: &mut Stopwatch,
-    ) -> Option<Box<EventLoop>> {
+    ) -> Option<Box<L>> {
         let mut state = self.lock();
         (state.put_down, state.jobs) = (Some((event_loop, job.id)), state.jobs + 1);
         let number = state.jobs;
@@ -159,16 +171,16 @@ impl Takeover {
             state.spare = Some(spare);
             drop(state);
             let mut event_loop = handed_over.recv().ok()?;
-            event_loop.workers.give_up_cheap_jobs();
-            *stopwatch = Stopwatch::new("the loop");
+            event_loop.own_jobs().until = None;
+            *stopwatch = Stopwatch::new(L::NAME);
             return Some(event_loop);
         };
         drop(state);
-        done.into_iter().for_each(|done| event_loop.take_result(done));
+        event_loop.own_jobs().results.extend(done);
         Some(event_loop)
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
+    fn lock(&self) -> MutexGuard<'_, State<L>> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -9,9 +9,10 @@ const LAYERS: &[&[&str]] = &[
     &["error", "logging", "peers"],
     &["process", "inbox", "observer"],
     &["features", "files", "health", "sleeper", "workers", "backups"],
-    &["admission", "checkup", "clients", "cordon", "effects", "shutdown"],
+    &["admission", "checkup", "clients", "cordon", "effects", "shutdown", "takeover"],
+    &["host_threads"],
     &["services", "listing", "event_loop"],
-    &["credentials", "takeover"],
+    &["credentials"],
     &["start", "forwarder"],
     &["development"],
 ];

@@ -30,6 +30,9 @@ enum Command {
         /// Skip the seeds that have no pools.
         #[arg(long)]
         pools: bool,
+        /// Skip the seeds whose hosts get no threads.
+        #[arg(long)]
+        lent_hosts: bool,
     },
     /// Runs one seed, and prints what happens.
     Replay {
@@ -52,13 +55,23 @@ enum Command {
 
 fn main() -> ExitCode {
     let (totals, failures) = match Command::parse() {
-        Command::Sweep { count, from, threads, failures, real_time, lasting, pools } => {
+        Command::Sweep {
+            count,
+            from,
+            threads,
+            failures,
+            real_time,
+            lasting,
+            pools,
+            lent_hosts,
+        } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             let is_wanted = |seed: &u64| {
                 let plan = Plan::of(*seed);
                 (!real_time || plan.real_time.0 != 0)
                     && (!lasting || !plan.lasting().is_empty())
                     && (!pools || plan.pools.exist())
+                    && (!lent_hosts || plan.lends_hosts)
             };
             sweep(
                 (from..from + count).filter(is_wanted),

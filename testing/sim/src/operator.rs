@@ -356,7 +356,9 @@ impl World {
                 self.order(host, Command::Cluster);
             }
         }
-        self.run_for(MILLISECOND)
+        // A status needs an answer from each host's thread.
+        let lag = if self.plan.lends_hosts { self.plan.thread_lag + MILLISECOND } else { 0 };
+        self.run_for(MILLISECOND + lag)
     }
 
     /// For whoever reads the trace of a run that is stuck.

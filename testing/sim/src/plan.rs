@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant_core::api::config::Config;
 use decant_core::api::door::{DoorId, DoorPool};
-use decant_core::api::tuning::{Tuning, credit::Credit, fleet::Fleet, hosts::Hosts};
+use decant_core::api::tuning::{Tuning, credit::Credit, fleet::Fleet};
 use decant_core::ids::AddressKey;
 use fastrand::Rng;
 
@@ -46,6 +46,8 @@ pub struct Plan {
     pub sends_heartbeats: bool,
     /// Each process draws how many partitions it has, up to this.
     pub partitions: usize,
+    /// Whether hosts get threads of their own, and lose them again.
+    pub lends_hosts: bool,
     /// How late a partition, or the thread of the doors, is at times.
     pub thread_lag: Micros,
     /// Whether the nodes hear that their memory is all but used up, for as long as the storm lasts.
@@ -198,8 +200,8 @@ impl Plan {
         }
         let rng = &mut Rng::with_seed(seed ^ 0x686f_7374);
         if rng.u8(..3) == 0 {
-            let longest_stall = Duration::from_micros(pick(rng, &[0, 500, 5000]));
-            plan.config.tuning.hosts = Hosts { count: rng.usize(1..=4), longest_stall };
+            plan.config.tuning.hosts.count = rng.usize(1..=4);
+            plan.lends_hosts = rng.u8(..4) > 0;
         }
         let rng = &mut Rng::with_seed(seed ^ 0x6e6f_6465);
         if rng.u8(..4) == 0 {
@@ -232,6 +234,7 @@ impl Plan {
             seats: [0; 2],
             watches: false,
             partitions: 4,
+            lends_hosts: false,
             thread_lag: 0,
             is_short_of_memory: false,
             sends_heartbeats: false,

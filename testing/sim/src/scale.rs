@@ -64,6 +64,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         seats: [0; 2],
         watches: false,
         partitions: 1,
+        lends_hosts: false,
         thread_lag: 0,
         link_pool_bytes: None,
         turn_time: None,

@@ -167,6 +167,16 @@ pub struct MemoryAudit {
     pub fetching: Vec<(crate::ids::ActorId, u64)>,
 }
 
+impl MemoryAudit {
+    /// That of two hosts together.
+    pub fn and(mut self, other: Self) -> Self {
+        self.counted_bytes += other.counted_bytes;
+        self.found_bytes += other.found_bytes;
+        self.fetching.extend(other.fetching);
+        self
+    }
+}
+
 /// Why a [`Command`] was not carried out.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case", tag = "refusal", content = "detail")]
@@ -616,6 +626,17 @@ pub struct Counters {
     pub backfills: u64,
     /// Times that a real-time actor went back to its last save.
     pub rewinds: u64,
+}
+
+impl Counters {
+    pub(crate) fn add_those_of_a_host(&mut self, mut other: Self) {
+        macro_rules! add {
+            ($($field:ident),*) => { $(self.$field += std::mem::take(&mut other.$field);)* };
+        }
+        add!(turns, actors_moved, moves_aborted, claims_in_doubt, rewinds);
+        add!(sleeps, early_sleeps, fetches, compactions);
+        debug_assert_eq!(other, Self::default(), "a host counts something else too");
+    }
 }
 
 /// Something for the logs and the metrics.

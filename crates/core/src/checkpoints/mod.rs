@@ -25,7 +25,7 @@ use crate::object_layout::{Item, Object, ObjectId, Packer, Place, Wake};
 use crate::time::Instant;
 
 /// What a host has for the next checkpoint.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Unstored {
     pub(crate) has_images: bool,
     /// Whether any of its actors has ever written letters.

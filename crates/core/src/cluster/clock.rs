@@ -147,6 +147,16 @@ impl Clock {
         self.time.unwrap_or_default()
     }
 
+    /// The latest time that it has reached or witnessed.
+    pub(crate) fn latest(&self) -> Option<WallTime> {
+        self.time.max(self.witnessed)
+    }
+
+    /// This machine's clocks, as they were last read.
+    pub(crate) fn own(&self) -> Now {
+        self.own
+    }
+
     /// What the cluster's time would be without its large steps. Joins and the receipts of calls age by this.
     pub(crate) fn steady_time(&self) -> WallTime {
         WallTime(self.time().0.saturating_sub(self.steps.as_micros() as u64))

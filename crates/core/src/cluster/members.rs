@@ -12,7 +12,7 @@ use crate::api::operator::{Health, Standing};
 use crate::ids::NodeId;
 
 /// A node that the directory lists.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Member {
     pub(crate) record: Arc<MemberRecord>,
     pub(crate) standing: Standing,
@@ -80,7 +80,7 @@ pub(crate) struct Totals {
     pub(crate) newest_version: u32,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct Members {
     /// In the order of their ids.
     rows: Vec<Member>,

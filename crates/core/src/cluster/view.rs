@@ -19,7 +19,7 @@ use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRec
 use crate::api::access::Ban;
 
 use crate::api::directory::{
-    ABORT, BAN, Entry, FRONT, LIVE, Position, QUARANTINE, Refresh, Txn, VERSION,
+    ABORT, BAN, Entry, FRONT, LAST_SALVAGE, LIVE, Position, QUARANTINE, Refresh, Txn, VERSION,
 };
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
@@ -68,8 +68,8 @@ pub(crate) struct View {
     pub(crate) updates: u64,
     /// Every key but those of shards and doors, as it is stored.
     values: FxHashMap<String, String>,
-    standings: FxHashMap<NodeId, StandingRecord>,
-    members: Members,
+    standings: Arc<FxHashMap<NodeId, StandingRecord>>,
+    members: Arc<Members>,
     pub(crate) totals: Totals,
     pub(crate) pools: Pools,
     /// For each node's name, the writers that have a replica there.
@@ -83,14 +83,38 @@ pub(crate) struct View {
     /// It is absent until a node has joined.
     pub(crate) active_version: Option<Version>,
     /// Every node that was ever seen dead. Messages from these nodes are ignored.
-    dead: BTreeSet<NodeId>,
+    dead: Arc<BTreeSet<NodeId>>,
     /// Those of them whose records showed that they had begun no drain.
-    crashed: BTreeSet<NodeId>,
+    crashed: Arc<BTreeSet<NodeId>>,
     /// The keys of the version, members, standings, shards and doors whose values this build can't read.
     unreadable: BTreeSet<String>,
 }
 
 impl View {
+    /// What the hosts of node `me` need: the members, and the shards in these ranges. To copy all would
+    /// take long in a large cluster.
+    pub(crate) fn excerpt(&self, me: NodeId, ranges: impl Iterator<Item = Range>) -> Self {
+        let within = |range: Range| {
+            let below = self.shards.range(..=range.last).rev();
+            below.take_while(move |(_, it)| it.range.last >= range.first)
+        };
+        let values =
+            [LAST_SALVAGE, records::FOUNDED, &records::interrupted(me)].map(|key| self.entry(key));
+        Self {
+            reachable: self.reachable,
+            values: values.into_iter().filter_map(|(key, value)| Some((key, value?))).collect(),
+            standings: self.standings.clone(),
+            members: self.members.clone(),
+            totals: self.totals,
+            shards: ranges.flat_map(within).map(|(first, it)| (*first, *it)).collect(),
+            address_key: self.address_key,
+            active_version: self.active_version,
+            dead: self.dead.clone(),
+            crashed: self.crashed.clone(),
+            ..Self::default()
+        }
+    }
+
     /// Replaces all that is known.
     pub(crate) fn load(&mut self, snapshot: Vec<(String, String)>) -> Changes {
         self.snapshots += 1;
@@ -134,7 +158,7 @@ impl View {
             if key.starts_with(records::TOMBSTONE)
                 && let Some((node, true)) = parse::<(NodeId, bool)>(value.as_deref())
             {
-                self.crashed.insert(node);
+                Arc::make_mut(&mut self.crashed).insert(node);
             }
             if key == VERSION {
                 self.active_version =
@@ -225,16 +249,16 @@ impl View {
         changes.members = true;
         let (key, value) = self.entry(&records::standing(id, None).0);
         match self.read(&key, value.as_deref()) {
-            Some(Some(standing)) => self.standings.insert(id, standing),
-            Some(None) => self.standings.remove(&id),
+            Some(Some(standing)) => Arc::make_mut(&mut self.standings).insert(id, standing),
+            Some(None) => Arc::make_mut(&mut self.standings).remove(&id),
             None => None,
         };
         let alive = record.as_ref().is_some_and(|it| self.live_id(&it.identity.name) == Some(id));
-        if !alive && self.dead.insert(id) {
+        if !alive && Arc::make_mut(&mut self.dead).insert(id) {
             changes.died.push(id);
             let last = self.standing_record(id).map(|it| it.standing);
             if record.is_some() && !matches!(last, Some(Standing::Draining | Standing::Drained)) {
-                self.crashed.insert(id);
+                Arc::make_mut(&mut self.crashed).insert(id);
             }
         } else if alive && !known {
             changes.joined.push(id);
@@ -247,8 +271,8 @@ impl View {
         let health =
             self.standing_record(id).filter(|_| alive).map_or(Health::Well, |it| it.health);
         match record {
-            Some(record) => self.members.set(record, standing, health),
-            None => self.members.remove(id),
+            Some(record) => Arc::make_mut(&mut self.members).set(record, standing, health),
+            None => Arc::make_mut(&mut self.members).remove(id),
         }
     }
 
@@ -410,7 +434,8 @@ impl View {
     }
 
     pub(crate) fn shard(&self, actor: ActorId) -> Option<ShardRecord> {
-        self.shards.range(..=actor).next_back().map(|(_, record)| *record)
+        let (_, record) = self.shards.range(..=actor).next_back()?;
+        record.range.contains(actor).then_some(*record)
     }
 
     pub(crate) fn shards(&self) -> impl Iterator<Item = &ShardRecord> {

@@ -13,6 +13,7 @@ use std::time::Duration;
 use crate::api::directory::{Entry, Outcome, Txn, TxnId};
 use crate::api::tuning::Tuning;
 use crate::api::tuning::directory::{BACKOFF, BYTES_IN_A_TXN, ENTRIES_IN_A_TXN, TXNS_AT_ONCE};
+use crate::ids::HostNumber;
 use crate::time::{Instant, RoundTrip};
 
 /// A write that was submitted, and whose [`Verdict`] can be taken once.
@@ -53,14 +54,51 @@ pub(crate) struct Writes {
     round_trip: RoundTrip,
     /// How long the last try took that was answered.
     last_answer: Duration,
+    /// A host's writes are sent by the control loop, which says whether any of the node's is overdue.
+    is_another_overdue: bool,
 }
 
+/// How soon the directory answers the node.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Promptness(RoundTrip, Duration, bool);
+
 impl Writes {
+    pub(crate) fn of_host(host: HostNumber) -> Self {
+        Self { last_id: host.mark(HostNumber::FIRST_ID), ..Self::default() }
+    }
+
     pub(crate) fn add(&mut self, txn: Txn, now: Instant) -> Write {
         let write = Write(self.next_id());
+        self.add_as(write, txn, now);
+        write
+    }
+
+    pub(crate) fn add_as(&mut self, write: Write, txn: Txn, now: Instant) {
         let progress = Progress::Due(now);
         self.open.insert(write, OpenWrite { txn, progress, submitted_at: now, failures: 0 });
-        write
+    }
+
+    pub(crate) fn promptness(&self, tuning: &Tuning, now: Instant) -> Promptness {
+        Promptness(self.round_trip, self.last_answer, self.is_one_overdue(tuning, now))
+    }
+
+    pub(crate) fn follow(&mut self, node: Promptness) {
+        Promptness(self.round_trip, self.last_answer, self.is_another_overdue) = node;
+    }
+
+    pub(crate) fn take_verdicts_of_hosts(&mut self) -> Vec<(HostNumber, Write, Verdict)> {
+        let of_hosts = self.open.range(Write(TxnId(HostNumber::FIRST_ID))..);
+        let decided = Vec::from_iter(of_hosts.filter(|it| it.1.is_decided()).map(|it| *it.0));
+        let take =
+            |write: Write| Some((HostNumber::within(write.0.0), write, self.verdict(write)?));
+        decided.into_iter().filter_map(take).collect()
+    }
+
+    /// Takes in such a verdict.
+    pub(crate) fn decide(&mut self, write: Write, verdict: Verdict) {
+        if let Some(open) = self.open.get_mut(&write) {
+            open.progress = Progress::Decided(verdict);
+        }
     }
 
     fn next_id(&mut self) -> TxnId {
@@ -169,7 +207,8 @@ impl Writes {
     /// Whether some write has had no answer in that time.
     pub(crate) fn is_one_overdue(&self, tuning: &Tuning, now: Instant) -> bool {
         let mut undecided = self.open.values().filter(|it| !it.is_decided());
-        undecided.any(|it| it.failures > 0 || now.since(it.submitted_at) > self.patience(tuning))
+        let is_late = |it: &OpenWrite| now.since(it.submitted_at) > self.patience(tuning);
+        self.is_another_overdue || undecided.any(|it| it.failures > 0 || is_late(it))
     }
 
     /// The transaction of a write that has no verdict yet.

@@ -52,6 +52,6 @@ impl Pulse {
     }
 
     pub(super) fn stop(self, cx: &mut Context) {
-        self.asked.into_iter().for_each(|(write, _)| cx.writes.abandon(write));
+        self.asked.into_iter().for_each(|(write, _)| cx.abandon(write));
     }
 }

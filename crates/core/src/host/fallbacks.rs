@@ -40,7 +40,7 @@ impl Host {
     pub(super) fn advance_fallbacks(&mut self, cx: &Context, log: &mut Journal) {
         while let Some((visit, entry)) = self.writes.fallbacks.pop_front() {
             let Some(id) = self.scheduler.actor_of(visit) else { continue };
-            let is_in_burst = log.uncommitted_bytes() >= cx.config.burst_bytes();
+            let is_in_burst = !log.is_within(cx.config.burst_bytes());
             if is_in_burst || !log.has_room_for_bulk() || log.has_exhausted_a_disk() {
                 return self.writes.fallbacks.push_front((visit, entry));
             }

@@ -108,7 +108,7 @@ impl Host {
     }
 
     pub(super) fn answer_finds(&mut self, cx: &mut Context, log: &Journal) {
-        let due = self.finds.extract_if(.., |(chunk, ..)| *chunk <= log.committed());
+        let due = self.finds.extract_if(.., |(chunk, ..)| log.has_committed(*chunk));
         due.for_each(|(_, to, answer)| cx.send(to, answer));
     }
 

@@ -174,8 +174,10 @@ impl Doubt {
     ) -> bool {
         let route = self.route();
         // Other nodes' views are seldom ahead of this one's, and without the route nobody attaches.
-        let is_unseen = |it: Route| {
-            cx.view.shard(it.range.first).is_none_or(|seen| seen.generation < it.generation)
+        let is_unseen = |it: Route| match cx.view.shard(it.range.first) {
+            Some(seen) => seen.generation < it.generation,
+            // A host's view lacks a part that has left again.
+            None => !cx.view.is_founded(),
         };
         let is_unseen = route.is_some_and(is_unseen);
         let asks_all = matches!(self.subject, Subject::Actors(_));

@@ -70,10 +70,14 @@ impl Outflow {
     }
 
     /// Forgets what is committed. Returns whether an actor that had to wait may go on now.
-    pub(super) fn release(&mut self, committed: ChunkNumber, room: usize) -> bool {
+    pub(super) fn release(
+        &mut self,
+        is_committed: impl Fn(ChunkNumber) -> bool,
+        room: usize,
+    ) -> bool {
         let was_full = self.is_full();
         self.room = room;
-        while let Some(first) = self.held.first_entry().filter(|it| *it.key() <= committed) {
+        while let Some(first) = self.held.first_entry().filter(|it| is_committed(*it.key())) {
             self.all_held -= first.remove();
         }
         std::mem::take(&mut self.has_eased) || (was_full && !self.is_full())
@@ -134,13 +138,13 @@ mod tests {
         let large = outflow.hold(ChunkNumber(2), &deliveries(1, HELD_DELIVERIES + 1));
         let held_up =
             |outflow: &Outflow| [&small, &elsewhere, &large].map(|it| outflow.holds_up(it));
-        assert!(!outflow.release(ChunkNumber(1), HELD_DELIVERIES));
+        assert!(!outflow.release(|it| it.0 <= 1, HELD_DELIVERIES));
         assert_eq!(held_up(&outflow), [false, true, true]);
-        assert!(outflow.release(ChunkNumber(2), HELD_DELIVERIES));
+        assert!(outflow.release(|it| it.0 <= 2, HELD_DELIVERIES));
         outflow.set_slow_links(vec![NodeId(1)]);
         assert_eq!(held_up(&outflow), [false, false, true]);
         outflow.set_slow_links(Vec::new());
-        assert!(outflow.release(ChunkNumber(2), HELD_DELIVERIES));
+        assert!(outflow.release(|it| it.0 <= 2, HELD_DELIVERIES));
         assert_eq!(held_up(&outflow), [false; 3]);
     }
 }

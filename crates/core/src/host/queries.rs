@@ -21,13 +21,14 @@ pub(crate) struct HeadCount {
 }
 
 impl Host {
-    pub(crate) fn summarize(&self, cx: &Context) -> Summary {
+    pub(crate) fn summarize(&self, cx: &Context, log: &Journal) -> Summary {
         let tombstones = self.actors.tombstones().len() as u64;
         Summary {
             awake: self.awake_count(),
             actors: self.actor_count(),
             tombstones: tombstones + self.actors.agenda.sleeping_tombstones(Range::ALL),
             expects_turns: self.scheduler.expects_results(),
+            awaits_news: log.is_awaited() || !cx.clock.is_set(),
             runs_effects: self.effects.hold_up_a_drain(),
             has_caught_up: self.saves_all_for_good && self.caught_up_by.is_some(),
             next_alarm: self.next_alarm(),
@@ -148,7 +149,7 @@ impl Host {
     fn has_saved_all(&self, log: &Journal) -> bool {
         // Later turns show nothing before their commit, and may never all be committed at once.
         let last = |slot: &Slot| slot.last_batch.min(self.caught_up_by.unwrap_or(slot.last_batch));
-        let is_saved = |slot: &Slot| slot.has_caught_up() && last(slot) <= log.committed();
+        let is_saved = |slot: &Slot| slot.has_caught_up() && log.has_committed(last(slot));
         let mut slots = self.actors.within(Range::ALL);
         self.saves_all
             && slots.all(|(id, slot)| is_saved(slot) || self.actors.stopped(id).is_some())

@@ -91,7 +91,7 @@ pub(crate) struct Patients {
 }
 
 /// What comes with each chunk. All of it is cheap to know.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Summary {
     /// The actors that are in memory, those that are here in any form, and those of them that have ended.
     pub(crate) awake: u64,
@@ -99,6 +99,8 @@ pub(crate) struct Summary {
     pub(crate) tombstones: u64,
     /// Whether more turns will be logged within a moment.
     pub(crate) expects_turns: bool,
+    /// Whether something waits for a commit, or a change of the log or of the node's conditions, and can't until the next tick.
+    pub(crate) awaits_news: bool,
     /// Whether switching the node off now would make an effect run again.
     pub(crate) runs_effects: bool,
     /// Whether it saves each turn for good, and no actor that can run has shown turns which it hasn't logged.
@@ -114,6 +116,7 @@ impl Summary {
             actors: self.actors + other.actors,
             tombstones: self.tombstones + other.tombstones,
             expects_turns: self.expects_turns || other.expects_turns,
+            awaits_news: self.awaits_news || other.awaits_news,
             runs_effects: self.runs_effects || other.runs_effects,
             has_caught_up: self.has_caught_up && other.has_caught_up,
             next_alarm: self.next_alarm.into_iter().chain(other.next_alarm).min(),

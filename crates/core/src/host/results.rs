@@ -137,7 +137,7 @@ impl Host {
     /// of that goes to the turns that had begun, since an actor whose result waits can't move.
     fn reserve(&mut self, cx: &Context, log: &Journal, sort: Sort, bytes: usize) -> bool {
         let most = cx.config.burst_bytes();
-        if log.uncommitted_bytes() >= most || self.writes.bytes_like(bytes) >= most / 2 {
+        if !log.is_within(most) || self.writes.bytes_like(bytes) >= most / 2 {
             return false;
         }
         // The disk and each link copy a batch in one piece, so a large one takes many times its size.

@@ -35,7 +35,7 @@ impl Host {
             self.actors.unblock(Obstacle::Log, Range::ALL);
         }
         let room = self.actors.shares.deliveries.of(HELD_DELIVERIES as u64);
-        if self.outflow.release(log.committed(), room as usize) {
+        if self.outflow.release(|it| log.has_committed(it), room as usize) {
             self.actors.unblock(Obstacle::Outflow, Range::ALL);
         }
         let is_arriving = |id| self.moves.arrival(id).is_some();
@@ -212,7 +212,6 @@ impl Host {
         if report.doubts_a_holder {
             self.newcomers.add_actor(cx, id);
         }
-        cx.meter.mail += u64::from(report.turns);
         self.rates.charge(cx, &mut report);
         for holder in report.retained.iter().flat_map(|it| &it.holders_behind) {
             self.echoes.want(cx, *holder);

@@ -74,6 +74,7 @@ impl Hosts {
             let awake = self.summary().awake - self.members[host.index()].reported.summary.awake;
             let elsewhere = expected.fold(awake, u64::saturating_add);
             self.arrivals.insert(id, Arrival { record, host, load, actors, is_incoming: true });
+            self.outdate_briefings();
             self.order_one(cx, host, HostOrder::Arrive(id, from, offer, elsewhere));
         }
     }

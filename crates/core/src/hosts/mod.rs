@@ -1,11 +1,15 @@
 //! The node's side of its hosts. It gives them orders, and knows of them only what they report.
 //!
 //! A host, its handoffs and its journal are a `partition`, which has whole shards, and `queues` lead to those.
+//! `exchange` and `driving` are the two ends of that way, and `outputs` wait here for their commit.
 //! `shards` is the table that their reports keep up to date, and `admission` decides what may arrive, and where.
 //! `storage` and `digests` are the work that all hosts share.
 
 mod admission;
 mod digests;
+mod driving;
+mod exchange;
+mod outputs;
 mod partition;
 mod queues;
 mod shards;
@@ -18,9 +22,10 @@ use decant_wire::Address;
 
 use self::admission::{Arrival, Renunciation};
 use self::digests::Digest;
+pub use self::exchange::{Batch, Orders};
+pub use self::partition::HostPartition;
 pub(crate) use self::partition::{Founding, HostOrder};
-use self::partition::{Input, Partition};
-use self::queues::Member;
+use self::queues::{Member, Place};
 pub(crate) use self::shards::Shard;
 use crate::actor::Setup;
 use crate::api::aborts::Closure;
@@ -29,7 +34,7 @@ use crate::api::operator::{MemoryAudit, Ticket};
 use crate::api::work::Quarantine;
 use crate::checkpoints::Checkpoints;
 use crate::cluster::records::ShardRecord;
-use crate::context::{Budget, Context};
+use crate::context::Context;
 use crate::host::{self, Commons, Ended, Host, HostReport, Summary, Survey};
 use crate::ids::{ActorId, EffectId, Generation, HostNumber, Life, MoveId, Range};
 use crate::load::Profile;
@@ -39,6 +44,9 @@ use crate::range_map::RangeMap;
 
 pub(crate) struct Hosts {
     members: Vec<Member>,
+    /// Those at home that this pass of the loop drives.
+    in_a_pass: Vec<HostNumber>,
+    log: LogStatus,
     pub(crate) checkpoints: Checkpoints,
     /// Whether the hosts were told to cut, and the log lacks the record of that checkpoint.
     is_cutting: bool,
@@ -64,15 +72,20 @@ pub(crate) struct Hosts {
 }
 
 impl Hosts {
-    pub(crate) fn new(cx: &Context, game: Arc<dyn Game + Send + Sync>) -> Self {
+    pub(crate) fn new(cx: &mut Context, game: Arc<dyn Game + Send + Sync>) -> Self {
         let setup = Arc::new(host::first_setup(cx, game));
         let commons = Commons::default();
+        let count = cx.config.tuning.hosts.count;
         let member = |index| {
-            let host = Host::new(setup.clone(), commons.clone());
-            Member::new(Partition::new(cx, HostNumber(index as u8), host))
+            // Each visit counts a reference to its setup, which no other core should have to see.
+            let host = Host::new(Arc::new(Setup::clone(&setup)), commons.clone());
+            let partition = HostPartition::new(cx.for_host(HostNumber(index as u8)), host);
+            Member { place: Place::Home(partition.into()), ..Member::default() }
         };
         Self {
-            members: (0..cx.config.tuning.hosts.count).map(member).collect(),
+            members: (0..count).map(member).collect(),
+            in_a_pass: Vec::new(),
+            log: LogStatus::default(),
             is_cutting: false,
             checkpoints: Checkpoints::default(),
             setup,
@@ -90,55 +103,14 @@ impl Hosts {
         }
     }
 
-    /// Only for fetching its memory ahead of an event.
-    pub(crate) fn peek(&self) -> &Host {
-        &self.members[0].partition.host
-    }
-
     pub(crate) fn audit_memory(&self) -> MemoryAudit {
-        let mut all = MemoryAudit::default();
-        for audit in self.members.iter().map(|it| it.partition.host.audit_memory()) {
-            all.counted_bytes += audit.counted_bytes;
-            all.found_bytes += audit.found_bytes;
-            all.fetching.extend(audit.fetching);
-        }
-        all
-    }
-
-    /// Starts the visits that are due, and takes the next steps of moves.
-    pub(crate) fn advance(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
-        self.tell_of_log(cx, log);
-        self.members.iter_mut().for_each(|it| it.catch_up(cx));
-        self.run_each(cx, log, |cx, partition| partition.advance(cx, budget));
-    }
-
-    /// Does the work that no turn waits for, for as long as the budget lasts.
-    pub(crate) fn advance_upkeep(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
-        self.advance_checkpoint(cx, log);
-        self.tell_of_log(cx, log);
-        self.run_each(cx, log, |cx, partition| partition.advance_upkeep(cx, budget));
-        self.members.iter_mut().for_each(|it| it.end_pass(cx));
-    }
-
-    /// Any host may go first, so that each gets its share of the budget and of the log's room.
-    fn run_each(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        mut step: impl FnMut(&mut Context, &mut Partition),
-    ) {
-        let count = self.members.len();
-        let first = if count > 1 { cx.random.usize(..count) } else { 0 };
-        for index in (first..count).chain(0..first) {
-            if self.members[index].runs(cx) {
-                step(cx, &mut self.members[index].partition);
-            }
-            self.hear_from(cx, log, HostNumber(index as u8));
-        }
+        let at_home = self.members.iter().filter_map(Member::at_home);
+        at_home.map(HostPartition::audit_memory).fold(MemoryAudit::default(), MemoryAudit::and)
     }
 
     /// `saves_all` says that there is a reason to save real-time actors after each turn.
     pub(crate) fn tick(&mut self, cx: &mut Context, log: &mut Log, saves_all: bool) {
+        self.outdate_briefings();
         self.order(cx, HostOrder::Tick(saves_all));
         self.hear(cx, log);
         self.checkpoints.forget_retired(cx, log, self.shards.values().all(Shard::is_idle));
@@ -161,36 +133,6 @@ impl Hosts {
         }
     }
 
-    /// Tells the hosts how the log is, and what that has committed.
-    pub(crate) fn tell_of_log(&mut self, cx: &mut Context, log: &Log) {
-        let status = log.status(cx);
-        for member in &mut self.members {
-            let status = LogStatus { taken_bytes: member.uncommitted.taken_bytes, ..status };
-            let commit = member.uncommitted.poll_commit(log);
-            member.give(cx, Input::Order(HostOrder::Log(status, commit)));
-        }
-    }
-
-    pub(crate) fn hear(&mut self, cx: &mut Context, log: &mut Log) {
-        self.numbers().for_each(|host| self.hear_from(cx, log, host));
-    }
-
-    /// Gives the log the host's records, and then takes the host's reports.
-    fn hear_from(&mut self, cx: &mut Context, log: &mut Log, host: HostNumber) {
-        let Member { partition, uncommitted, reported, .. } = &mut self.members[host.index()];
-        let has_written = partition.journal.take_chunk().map(|(number, chunk)| {
-            self.checkpoints.add_changes(std::mem::take(&mut chunk.changes));
-            std::mem::take(&mut chunk.is_urgent).then(|| log.hurry(cx));
-            uncommitted.add(log, number, chunk);
-        });
-        (reported.summary, reported.patients) =
-            (partition.host.summarize(cx), partition.host.patients());
-        for report in partition.journal.take_reports() {
-            self.take_report(cx, log, host, report);
-        }
-        has_written.inspect(|()| self.tell_of_log(cx, log));
-    }
-
     fn take_report(
         &mut self,
         cx: &mut Context,
@@ -198,7 +140,7 @@ impl Hosts {
         host: HostNumber,
         report: HostReport,
     ) {
-        let reported = &mut self.members[host.index()].reported;
+        let Member { reported, is_at_its_cut, .. } = &mut self.members[host.index()];
         match report {
             HostReport::Opened(record, hold) => self.note_opened(cx, record, (host, hold)),
             HostReport::Reopened(record) => self.shard_mut(record.range).reopen(cx, record),
@@ -223,7 +165,10 @@ impl Hosts {
             HostReport::ArrivalIsOver(id) => _ = self.arrivals.remove(&id),
             HostReport::FoundingStep => self.founding_steps -= 1,
 
-            HostReport::Cut(cut) => reported.cuts.push_back(cut),
+            HostReport::Cut(cut) => {
+                reported.cuts.push_back(cut);
+                *is_at_its_cut = true;
+            }
             HostReport::Captured(items) => self.checkpoints.take_images(cx, items),
             HostReport::Noted => self.checkpoints.finish(log),
             HostReport::Released(objects) => self.checkpoints.retire(log, objects),

@@ -4,36 +4,43 @@ use std::sync::Arc;
 
 use decant_wire::Address;
 
+use super::exchange::Outbox;
 use crate::actor::Setup;
 use crate::api::aborts::Closure;
 use crate::api::actors::{ActorName, ListRequest, OrderedRemedy};
+use crate::api::objects::RequestId;
 use crate::api::operator::{Phase, Ticket};
 use crate::api::work::{JobId, Quarantine};
 use crate::cluster::records::ShardRecord;
+use crate::cluster::routes::Route;
+use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
 use crate::handoff::{Handoffs, Parts, Plan};
-use crate::host::{Host, HostReport, Journal, Queue, Survey};
-use crate::ids::{ActorId, EffectId, Generation, HostNumber, MoveId, NodeId, Range};
+use crate::host::{Host, HostReport, Journal, Queue, Summary, Survey};
+use crate::ids::{ActorId, EffectId, Generation, MoveId, NodeId, Range};
 use crate::jobs::{Errand, JobResult};
 use crate::load::LoadMessage;
-use crate::log::{ChunkNumber, Commit, LogStatus, Record};
+use crate::log::{ChunkNumber, Record};
 use crate::mail::{Envelope, IdleChannel, Mail, SessionMail};
 use crate::object_layout::{ObjectId, Place};
 use crate::peer::handoff::{Offer, ToSource, ToTarget};
 use crate::peer::search::Ask;
 use crate::peer::{Round, Traffic};
+use crate::requests::ReadOutcome;
+use crate::time::Now;
 use crate::version::Gate;
 
 pub(super) enum Input {
     Mail(Envelope),
     Done(JobId, JobResult),
+    Verdict(Write, Verdict),
+    Read(RequestId, ReadOutcome),
     Order(HostOrder),
 }
 
 /// All else that the rest of the node can tell a host.
 #[derive(Clone)]
 pub(crate) enum HostOrder {
-    Log(LogStatus, Option<Commit>),
     /// With whether there is a reason to save real-time actors after each turn.
     Tick(bool),
     /// Save them after each turn from now on, so that a stop rewinds none.
@@ -46,8 +53,10 @@ pub(crate) enum HostOrder {
     /// Only one host gets the result.
     EffectDone(ActorId, EffectId, Option<Box<Mail>>),
 
-    /// Send again the unacknowledged letters to the actors in this range.
-    Reroute(Range),
+    /// A host has found this out.
+    Route(Route),
+    /// These are the routes to that range now. Send again the unacknowledged letters to its actors.
+    Reroute(Range, Vec<Route>),
     SlowLinks(Vec<NodeId>),
     /// This node says that its mail goes unanswered.
     Caller(NodeId),
@@ -122,33 +131,43 @@ pub(crate) enum Founding {
     GiveUp,
 }
 
-pub(super) struct Partition {
-    number: HostNumber,
+/// Some of a node's shards with their actors, which any thread can serve without waiting for another.
+///
+/// The node drives it, unless it is [lent](crate::Node::lend_host).
+pub struct HostPartition {
+    pub(super) cx: Context,
     pub(super) host: Host,
     handoffs: Handoffs,
     pub(super) journal: Journal,
+    pub(super) outbox: Outbox,
 }
 
-impl Partition {
-    pub(super) fn new(cx: &Context, number: HostNumber, host: Host) -> Self {
+impl HostPartition {
+    pub(super) fn new(cx: Context, host: Host) -> Self {
         let journal = Journal::one_of(cx.config.tuning.hosts.count);
-        Self { number, host, handoffs: Handoffs::default(), journal }
+        Self { cx, host, handoffs: Handoffs::default(), journal, outbox: Outbox::default() }
     }
 
-    pub(super) fn take(&mut self, cx: &mut Context, input: Input) {
-        cx.host = self.number;
+    pub(super) fn take(&mut self, input: Input) {
         match input {
-            Input::Mail(envelope) => self.receive(cx, envelope),
-            Input::Done(job, result) => self.take_result(cx, job, result),
-            Input::Order(order) => self.obey(cx, order),
+            Input::Mail(envelope) => self.receive(envelope),
+            Input::Done(job, result) => self.take_result(job, result),
+            Input::Verdict(write, verdict) => self.cx.writes.decide(write, verdict),
+            Input::Read(id, outcome) => self.cx.store.take_outcome(id, outcome),
+            Input::Order(order) => self.carry_out(order),
         }
     }
 
-    fn receive(&mut self, cx: &mut Context, envelope: Envelope) {
-        let Self { host, handoffs, journal, .. } = self;
-        let is_behind = cx.overload.is_behind(cx.now.instant) || !journal.has_lease(cx);
-        if is_behind
-            && (host.holds_much_mail(cx) || cx.overload.puts_mail_off(cx.now.instant))
+    pub(super) fn summarize(&self) -> Summary {
+        let summary = self.host.summarize(&self.cx, &self.journal);
+        Summary { awaits_news: summary.awaits_news || !self.handoffs.is_idle(), ..summary }
+    }
+
+    fn receive(&mut self, envelope: Envelope) {
+        let Self { cx, host, handoffs, journal, .. } = self;
+        let (is_behind, puts_mail_off) = cx.is_node_behind();
+        if (is_behind || !journal.has_lease(cx))
+            && (host.holds_much_mail(cx) || puts_mail_off)
             && matches!(envelope.mail, Mail::Session(.., SessionMail::Send { .. }))
             && cx.overload.told.insert(envelope.via)
         {
@@ -164,11 +183,11 @@ impl Partition {
         }
     }
 
-    fn obey(&mut self, cx: &mut Context, order: HostOrder) {
-        let Self { host, handoffs, journal: log, .. } = self;
+    fn carry_out(&mut self, order: HostOrder) {
+        let Self { cx, host, handoffs, journal: log, .. } = self;
         match order {
-            HostOrder::Log(status, commit) => log.follow(cx, status, commit),
             HostOrder::Tick(saves_all) => {
+                cx.tick_of_host();
                 host.save_all_while(saves_all);
                 host.tick(cx, log);
             }
@@ -182,7 +201,11 @@ impl Partition {
                 host.finish_effect(cx, (actor, effect), *result)
             }
 
-            HostOrder::Reroute(range) => host.reroute(cx, log, range),
+            HostOrder::Route(route) => cx.follow_routes(&[route]),
+            HostOrder::Reroute(range, routes) => {
+                cx.follow_routes(&routes);
+                host.reroute(cx, log, range)
+            }
             HostOrder::SlowLinks(nodes) => host.set_slow_links(nodes),
             HostOrder::Caller(node) => host.note_caller(cx, node),
             HostOrder::Answered { from, round, is_final } => {
@@ -260,8 +283,8 @@ impl Partition {
         }
     }
 
-    fn take_result(&mut self, cx: &mut Context, job: JobId, result: JobResult) {
-        let Self { host, journal: log, .. } = self;
+    fn take_result(&mut self, job: JobId, result: JobResult) {
+        let Self { cx, host, journal: log, .. } = self;
         match result {
             JobResult::Visit(report) => host.take_report(cx, log, job, report),
             JobResult::Interim(interim) => host.take_interim(cx, log, job, interim),
@@ -283,16 +306,17 @@ impl Partition {
     }
 
     /// Starts the visits that are due, and takes the next steps of moves.
-    pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) {
-        cx.host = self.number;
-        let Self { host, handoffs, journal: log, .. } = self;
+    pub(super) fn advance_visits(&mut self, now: Now, budget: Budget) {
+        let Self { cx, host, handoffs, journal: log, .. } = self;
+        cx.begin_pass_of_host(now);
+        log.begin_pass();
         host.run(cx, log);
         handoffs.advance(&mut Parts { cx, log, host }, budget);
     }
 
     /// Does the work that no turn waits for, for as long as the budget lasts.
-    pub(super) fn advance_upkeep(&mut self, cx: &mut Context, budget: Budget) {
-        cx.host = self.number;
+    pub(super) fn advance_upkeep(&mut self, budget: Budget) {
+        let cx = &mut self.cx;
         self.host.advance_upkeep(cx, &mut self.journal, budget);
         // A move may have opened a shard, whose players wait.
         self.host.run(cx, &mut self.journal);

@@ -1,32 +1,52 @@
 //! The way to each host, and which host an order is for.
-//!
-//! A host takes an order at once, unless it is stopped: at a cut until the others have reached theirs, or by the
-//! simulator, as a thread of its own would be. Its orders then wait in their order, and its mail among them.
 
 use std::collections::VecDeque;
 
 use super::Hosts;
-use super::partition::{HostOrder, Input, Partition};
+use super::exchange::Batch;
+use super::outputs::Outputs;
+use super::partition::{HostOrder, HostPartition, Input};
 use crate::api::actors::ActorName;
+use crate::api::objects::RequestId;
 use crate::api::work::JobId;
 use crate::checkpoints::Cut;
 use crate::context::Context;
+use crate::context::host::Conditions;
 use crate::host::{InUse, Patients, Summary, Survey};
 use crate::ids::{ActorId, HostNumber, Range};
 use crate::jobs::JobResult;
 use crate::load::Load;
-use crate::log::Uncommitted;
+use crate::log::{ChunkNumber, LogStatus, Uncommitted};
 use crate::mail::Envelope;
-use crate::time::Instant;
 
 /// One host, and what the node knows of it.
+#[derive(Default)]
 pub(super) struct Member {
-    pub(super) partition: Partition,
-    inbox: VecDeque<Input>,
-    is_at_its_cut: bool,
-    stalled_until: Instant,
+    pub(super) place: Place,
+    /// What it gets with its next orders, and what it got with the last.
+    pub(super) inbox: Vec<Input>,
+    pub(super) told: Option<Conditions>,
+    pub(super) told_log: LogStatus,
+    pub(super) told_committed: ChunkNumber,
+    /// Those that have yet to be taken in.
+    pub(super) batches: VecDeque<Batch>,
+    /// Whether it has cut, and the log lacks the record of that checkpoint.
+    pub(super) is_at_its_cut: bool,
+    /// The reads that are made for it, each by the node's id and by its own.
+    pub(super) reads: Vec<(RequestId, RequestId)>,
     pub(super) uncommitted: Uncommitted,
+    pub(super) outputs: Outputs,
     pub(super) reported: Reported,
+}
+
+#[derive(Default)]
+pub(super) enum Place {
+    Home(Box<HostPartition>),
+    #[default]
+    Lent,
+    /// Its next orders are the last that its thread gets.
+    Recalled,
+    Returning,
 }
 
 #[derive(Default)]
@@ -44,67 +64,18 @@ pub(super) struct Reported {
 }
 
 impl Member {
-    pub(super) fn new(partition: Partition) -> Self {
-        let (inbox, is_at_its_cut, stalled_until, uncommitted, reported) = Default::default();
-        Self { partition, inbox, is_at_its_cut, stalled_until, uncommitted, reported }
-    }
-
-    pub(super) fn runs(&self, cx: &Context) -> bool {
-        !self.is_at_its_cut && cx.is_past(self.stalled_until)
-    }
-
-    pub(super) fn give(&mut self, cx: &mut Context, input: Input) {
-        match self.runs(cx) && self.inbox.is_empty() {
-            true => self.take(cx, input),
-            false => self.inbox.push_back(input),
-        }
-    }
-
-    fn take(&mut self, cx: &mut Context, input: Input) {
-        self.is_at_its_cut = matches!(input, Input::Order(HostOrder::Cut(_)));
-        self.partition.take(cx, input);
-    }
-
-    /// Takes what has waited. One that can stall may take only the first of that, and so act before it knows the rest.
-    pub(super) fn catch_up(&mut self, cx: &mut Context) {
-        let is_late = !self.inbox.is_empty() && self.draws_a_stall(cx);
-        let count = if is_late { cx.random.usize(..self.inbox.len()) + 1 } else { usize::MAX };
-        for _ in 0..count {
-            let runs = self.runs(cx);
-            let Some(input) = runs.then(|| self.inbox.pop_front()).flatten() else { return };
-            self.take(cx, input);
-        }
-    }
-
-    pub(super) fn end_pass(&mut self, cx: &mut Context) {
-        if self.runs(cx) && (!self.inbox.is_empty() || self.draws_a_stall(cx)) {
-            let longest = cx.config.tuning.hosts.longest_stall;
-            let stall = longest.mul_f64(cx.random.f64().powi(3));
-            self.stalled_until = cx.after(stall);
-            cx.wake_at(self.stalled_until);
-        } else if !cx.is_past(self.stalled_until) {
-            cx.wake_at(self.stalled_until);
-        }
-    }
-
-    fn draws_a_stall(&self, cx: &mut Context) -> bool {
-        !cx.config.tuning.hosts.longest_stall.is_zero() && cx.random.u8(..4) == 0
-    }
-
-    /// The log has the checkpoint's record, so all that the host writes from now on comes after that.
-    pub(super) fn go_on_after_cut(&mut self) {
-        self.is_at_its_cut = false;
+    pub(super) fn at_home(&self) -> Option<&HostPartition> {
+        if let Place::Home(partition) = &self.place { Some(partition) } else { None }
     }
 }
 
 impl Hosts {
     pub(crate) fn receive(&mut self, cx: &mut Context, envelope: Envelope) {
-        let host = self.host_of(envelope.to);
-        self.members[host.index()].give(cx, Input::Mail(envelope));
+        self.give(cx, self.host_of(envelope.to), Input::Mail(envelope));
     }
 
     pub(crate) fn take_result(&mut self, cx: &mut Context, job: JobId, result: JobResult) {
-        self.members[HostNumber::within(job.0).index()].give(cx, Input::Done(job, result));
+        self.give(cx, HostNumber::within(job.0), Input::Done(job, result));
     }
 
     /// Gives an order to the host that it concerns, or to all.
@@ -112,16 +83,11 @@ impl Hosts {
         if let Some(host) = self.addressee(&order) {
             return self.order_one(cx, host, order);
         }
-        let (last, others) = self.members.split_last_mut().expect("a node has a host");
-        others.iter_mut().for_each(|it| it.give(cx, Input::Order(order.clone())));
-        last.give(cx, Input::Order(order));
+        self.numbers().for_each(|host| self.order_one(cx, host, order.clone()));
     }
 
     pub(super) fn order_one(&mut self, cx: &mut Context, host: HostNumber, order: HostOrder) {
-        // The number of a round comes from a peer.
-        if let Some(member) = self.members.get_mut(host.index()) {
-            member.give(cx, Input::Order(order));
-        }
+        self.give(cx, host, Input::Order(order));
     }
 
     fn addressee(&self, order: &HostOrder) -> Option<HostNumber> {

@@ -116,6 +116,7 @@ impl Hosts {
     ) {
         self.shards.insert(record.range.last, Shard::new(cx, record, (host, hold), Stage::Busy));
         self.stop_expecting(record.range);
+        self.outdate_briefings();
     }
 
     pub(super) fn note_idle(&mut self, record: ShardRecord) {

@@ -1,6 +1,6 @@
 //! The checkpoints that the hosts share, and their one answer to the collector of garbage.
 //!
-//! A host stops at its cut until all have cut. So the log has before the checkpoint's record all that was written
+//! What a host does after its cut waits until all have cut. So the log has before the checkpoint's record all that was written
 //! before any cut, and nothing else. `testing/model` shows why each step is needed.
 
 use super::{HostOrder, Hosts, Shard};
@@ -28,7 +28,8 @@ impl Hosts {
         let Some(cuts) = self.gather(|it| &mut it.cuts) else { return false };
         self.checkpoints.cut(cx, log, cuts);
         self.is_cutting = false;
-        self.members.iter_mut().for_each(|it| it.go_on_after_cut());
+        // Their batches follow in the next pass, so a log that ends with this record has no turn after it.
+        self.members.iter_mut().for_each(|it| it.is_at_its_cut = false);
         true
     }
 

@@ -8,7 +8,7 @@ use crate::api::tuning::drains::{LONGEST_LAST_CALL, TICKS_OF_THE_LAST_CALL};
 use crate::api::tuning::liveness::TICK;
 use crate::time::Instant;
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) struct Deadline {
     at: Instant,
     within: Duration,

@@ -5,6 +5,7 @@
 //! pace, and speed up until each node that stays takes in what a lone drain gives. Its *floor* is what is
 //! left to do, divided by the time that a deadline leaves for that. Work goes at the higher of the two.
 
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use super::{Deadline, Pressure};
@@ -70,8 +71,12 @@ struct Bucket {
     refilled: Instant,
 }
 
+/// A clone is the same pace, for a host.
+#[derive(Debug, Clone)]
+pub(crate) struct Pace(Arc<Mutex<State>>);
+
 #[derive(Debug)]
-pub(crate) struct Pace {
+struct State {
     buckets: [Bucket; 3],
     halvings: u32,
     /// Among how many drains the gentle pace is shared.
@@ -81,11 +86,10 @@ pub(crate) struct Pace {
     is_draining: bool,
     /// How long the clients of this drain take at their top pace.
     time_for_clients: Duration,
-    /// The most time that a drain plans for anything, whatever its deadline. It has one only under overload.
-    pub(crate) longest_time: Duration,
+    longest_time: Duration,
     /// How many ticks have passed since the pace last delayed work that somebody waits for.
     idle_ticks: u32,
-    pub(crate) copied_bytes: u64,
+    copied_bytes: u64,
 }
 
 impl Pace {
@@ -96,7 +100,7 @@ impl Pace {
             config.tuning.drains.clients_per_second.into(),
         ];
         let buckets = tops.map(|top| Bucket { top, ..Bucket::default() });
-        Self {
+        let state = State {
             buckets,
             halvings: FIRST_HALVINGS,
             sharers: 1.0,
@@ -106,7 +110,21 @@ impl Pace {
             longest_time: Duration::MAX,
             copied_bytes: 0,
             idle_ticks: u32::MAX,
-        }
+        };
+        Self(Arc::new(state.into()))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a panic ends the node")
+    }
+
+    /// The most time that a drain plans for anything, whatever its deadline. It has one only under overload.
+    pub(crate) fn longest_time(&self) -> Duration {
+        self.lock().longest_time
+    }
+
+    pub(crate) fn copied_bytes(&self) -> u64 {
+        self.lock().copied_bytes
     }
 
     /// Whether another piece may go now, or else when.
@@ -116,43 +134,47 @@ impl Pace {
         work: Work,
         urgency: Urgency,
     ) -> Result<(), Instant> {
-        let rate = self.rate(work, urgency);
-        let bucket = &mut self.buckets[work as usize];
+        let (rate, mut state) = (self.rate(work, urgency), self.lock());
+        let bucket = &mut state.buckets[work as usize];
+        // Another thread may have asked at a later time.
+        let now = now.max(bucket.refilled);
         let earned = now.since(std::mem::replace(&mut bucket.refilled, now)).as_secs_f64() * rate;
         bucket.credit = bucket.burst.min(bucket.credit + earned);
         if bucket.credit >= 0.0 {
             return Ok(());
         }
-        if urgency <= Urgency::Awaited {
-            self.idle_ticks = 0;
-        }
         let wait = (-bucket.credit / rate).min(1.0);
+        if urgency <= Urgency::Awaited {
+            state.idle_ticks = 0;
+        }
         Err(now + Duration::from_secs_f64(wait) + Duration::from_micros(10))
     }
 
     /// How much of this work may be done in a second just now.
     pub(crate) fn rate(&self, work: Work, urgency: Urgency) -> f64 {
-        let Bucket { top, floor, .. } = self.buckets[work as usize];
+        let State { ref buckets, halvings, sharers, .. } = *self.lock();
+        let Bucket { top, floor, .. } = buckets[work as usize];
         let gentle = |halvings: u32| top / f64::from(1 << halvings);
         floor.max(match urgency {
-            Urgency::Repair => gentle(self.halvings),
-            Urgency::Awaited => gentle(self.halvings) / self.sharers,
-            Urgency::Routine => gentle(self.halvings.max(ROUTINE_HALVINGS)) / self.sharers,
+            Urgency::Repair => gentle(halvings),
+            Urgency::Awaited => gentle(halvings) / sharers,
+            Urgency::Routine => gentle(halvings.max(ROUTINE_HALVINGS)) / sharers,
             Urgency::Floor => 0.0,
         })
     }
 
     /// Whether it has just delayed work that somebody waits for.
     pub(crate) fn holds_back(&self) -> bool {
-        self.idle_ticks <= 1
+        self.lock().idle_ticks <= 1
     }
 
     /// Takes work that was done from its budget. Work that came to nothing is given back.
     pub(crate) fn spend(&mut self, work: Work, amount: f64) {
-        let bucket = &mut self.buckets[work as usize];
+        let State { buckets, copied_bytes, .. } = &mut *self.lock();
+        let bucket = &mut buckets[work as usize];
         bucket.credit -= amount;
         if work == Work::Bytes {
-            self.copied_bytes += amount as u64;
+            *copied_bytes += amount as u64;
             // While players wait, bytes go regardless of the pace, and later ones needn't pay for that.
             bucket.credit = bucket.credit.max(-2.0 * BURST_BYTES);
         }
@@ -160,6 +182,18 @@ impl Pace {
 
     /// Sets the floors by what is `left`, and the gentle pace by the pressure.
     pub(crate) fn plan(
+        &mut self,
+        node: (&Config, &Pressure),
+        left: Holdings,
+        drain: Option<PacedDrain>,
+        now: Instant,
+    ) {
+        self.lock().plan(node, left, drain, now)
+    }
+}
+
+impl State {
+    fn plan(
         &mut self,
         (config, pressure): (&Config, &Pressure),
         left: Holdings,
@@ -269,7 +303,7 @@ mod tests {
                     now,
                 );
             }
-            pace.sharers.round()
+            pace.lock().sharers.round()
         };
         assert_eq!(sharers_after(10, 1, false), 50.0);
         assert_eq!(sharers_after(10, 1, true), 10.0);
@@ -326,12 +360,12 @@ mod tests {
 
     #[test]
     fn bulk_work_speeds_up_until_commits_slow_down() {
-        let (mut pace, mut pressure) = (Pace::new(&Config::default()), Pressure::default());
+        let (pace, mut pressure) = (Pace::new(&Config::default()), Pressure::default());
         let mut tick = |commit_ms, drains: bool| {
             pressure.note_commit(Duration::from_millis(commit_ms));
             pressure.tick();
-            pace.follow(&pressure, drains);
-            pace.halvings
+            pace.lock().follow(&pressure, drains);
+            pace.lock().halvings
         };
         assert_eq!((0..20).map(|_| tick(1, false)).last(), Some(FIRST_HALVINGS));
         assert_eq!([2, 2, 2, 9, 9, 2].map(|commit_ms| tick(commit_ms, true)), [1, 0, 0, 1, 2, 1]);

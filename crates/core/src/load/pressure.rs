@@ -8,7 +8,7 @@ use crate::api::tuning::pace::{
 };
 use crate::time::RoundTrip;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Pressure {
     /// This tick's commits: how many, and how long they took in all.
     commits: (u32, Duration),

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 
 use super::{Log, Record};
+use crate::context::Context;
 use crate::encoding::encode_into;
-use crate::ids::{Generation, Index, NodeId, Range};
+use crate::ids::{Generation, Index, Range};
 use crate::time::Instant;
 
 /// Counts one host's chunks, from 1. A host doesn't know which batch will take a chunk.
@@ -24,6 +25,10 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
+    pub(crate) fn with_room(bytes: usize) -> Self {
+        Self { records: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
     pub(crate) fn append(&mut self, record: &Record) {
         match *record {
             Record::Hold { range, generation } => self.holds.push((range, Some(generation))),
@@ -38,7 +43,7 @@ impl Chunk {
 }
 
 /// The log, as it was once it had taken some of a host's chunks.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct LogStatus {
     /// The size of all those.
     pub(crate) taken_bytes: usize,
@@ -55,37 +60,50 @@ pub(crate) struct LogStatus {
     pub(crate) has_exhausted_a_disk: bool,
 }
 
-/// The log has committed a host's chunks up to this one.
-#[derive(Clone)]
-pub(crate) struct Commit {
-    pub(crate) chunk: ChunkNumber,
-    pub(crate) batch: Index,
-    /// The nodes that have that batch.
-    pub(crate) replicas: Vec<NodeId>,
+impl LogStatus {
+    /// Whether more has happened since then than that others have filled the log further.
+    pub(crate) fn eases(self, then: Self) -> bool {
+        let open_bytes = self.open_bytes.min(then.open_bytes);
+        let uncommitted_bytes = self.uncommitted_bytes.min(then.uncommitted_bytes);
+        Self { open_bytes, uncommitted_bytes, ..self } != then
+    }
 }
 
 /// One host's chunks that the log has taken, and has yet to commit.
 #[derive(Default)]
 pub(crate) struct Uncommitted {
     chunks: VecDeque<(Index, ChunkNumber)>,
+    /// The last that it has committed, with its batch.
+    last: (Index, ChunkNumber),
     /// The size of all that it has ever taken.
     pub(crate) taken_bytes: usize,
 }
 
 impl Uncommitted {
     /// Moves a chunk's records to the log's next batch.
-    pub(crate) fn add(&mut self, log: &mut Log, number: ChunkNumber, chunk: &mut Chunk) {
+    pub(crate) fn add(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        number: ChunkNumber,
+        chunk: &mut Chunk,
+    ) {
         self.taken_bytes += chunk.records.len();
-        self.chunks.push_back((log.join(chunk), number));
+        self.chunks.push_back((log.join(cx, chunk), number));
     }
 
     pub(crate) fn contains(&self, chunk: ChunkNumber) -> bool {
         self.chunks.front().is_some_and(|(_, oldest)| *oldest <= chunk)
     }
 
-    pub(crate) fn poll_commit(&mut self, log: &Log) -> Option<Commit> {
+    pub(crate) fn committed(&self) -> ChunkNumber {
+        self.last.1
+    }
+
+    /// Returns the last chunk that is committed, with its batch.
+    pub(crate) fn follow(&mut self, log: &Log) -> (Index, ChunkNumber) {
         let count = self.chunks.partition_point(|(batch, _)| *batch <= log.committed());
-        let (batch, chunk) = self.chunks.drain(..count).next_back()?;
-        Some(Commit { chunk, batch, replicas: log.replicas().to_vec() })
+        self.last = self.chunks.drain(..count).next_back().unwrap_or(self.last);
+        self.last
     }
 }

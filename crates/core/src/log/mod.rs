@@ -27,7 +27,7 @@ mod seating;
 mod writer;
 
 pub(crate) use chain::Chain;
-pub(crate) use chunk::{Chunk, ChunkNumber, Commit, LogStatus, Uncommitted};
+pub(crate) use chunk::{Chunk, ChunkNumber, LogStatus, Uncommitted};
 pub(crate) use copier::Copier;
 
 pub(crate) use proxy::Proxy;

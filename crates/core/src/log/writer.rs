@@ -17,7 +17,9 @@ use crate::api::disk::Room;
 use crate::api::operator::Notice;
 use crate::api::tuning::log::{
     BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, COMMITS_TO_BE_STUCK, QUIET_INTERVALS,
+    VISITS_BATCH_BYTES,
 };
+use crate::api::tuning::turns::LARGE_BYTES;
 use crate::context::Context;
 use crate::encoding::{encode_into, take_stored};
 use crate::ids::{Generation, Index, NodeId, SegmentId};
@@ -132,7 +134,7 @@ impl Log {
         }
     }
 
-    pub(super) fn replicas(&self) -> &[NodeId] {
+    pub(crate) fn replicas(&self) -> &[NodeId] {
         self.segment.as_ref().map_or(&[], |segment| &segment.replicas)
     }
 
@@ -255,14 +257,19 @@ impl Log {
     }
 
     /// Takes the records out of a host's chunk, and says which batch they are in.
-    pub(super) fn join(&mut self, chunk: &mut Chunk) -> Index {
+    pub(super) fn join(&mut self, cx: &mut Context, chunk: &mut Chunk) -> Index {
+        // Several hosts may each have taken the batch to have room for one more large result.
+        let is_full = self.open.len() + chunk.records.len() > VISITS_BATCH_BYTES + LARGE_BYTES;
+        if is_full && !self.open.is_empty() && self.is_open() && !self.has_ended {
+            self.propose(cx);
+        }
         for (range, generation) in chunk.holds.drain(..) {
             match generation {
                 Some(generation) => self.holds.insert(range, generation),
                 None => self.holds.remove(range),
             }
         }
-        match self.open.is_empty() {
+        match self.open.is_empty() && self.open.capacity() < chunk.records.len() {
             true => std::mem::swap(&mut self.open, &mut chunk.records),
             false => self.open.append(&mut chunk.records),
         }

@@ -2,7 +2,6 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
-use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::cluster::routes::Change;
 use crate::cold_storage::delegates;
 use crate::detours;
@@ -52,10 +51,7 @@ impl Node {
 
     /// Handles what the node sent to itself, and resends along the routes that have changed.
     pub(super) fn deliver_locally(&mut self) {
-        for count in 0.. {
-            if count % PREFETCHED_EVENTS == 0 && self.cx.loopback().len() > 1 {
-                self.prefetch_traffic(self.cx.loopback().iter().take(PREFETCHED_EVENTS));
-            }
+        loop {
             if let Some(traffic) = self.cx.poll_loopback() {
                 self.handle_traffic(self.cx.me.id, traffic);
             } else if let Some((range, change)) = self.cx.routes.poll_changed() {
@@ -70,7 +66,8 @@ impl Node {
     fn reroute(&mut self, range: Range, change: Change) {
         self.cx.waits.forget(range);
         self.partitions.reroute(&self.cx, range, change);
-        self.hosts.order(&mut self.cx, HostOrder::Reroute(range));
+        let routes = self.cx.routes.within(range).collect();
+        self.hosts.order(&mut self.cx, HostOrder::Reroute(range, routes));
     }
 
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
@@ -142,7 +139,7 @@ impl Node {
                 self.chain.hear_replica(cx, from);
                 self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
                 log.handle(cx, from, segment, message);
-                hosts.tell_of_log(cx, log);
+                hosts.follow_log(cx, log);
             }
             Traffic::Committed(writer, batch) => self.replica.witness(cx, writer, batch),
             Traffic::Renewed(segment, until) => log.take_renewal(segment, Instant(until)),

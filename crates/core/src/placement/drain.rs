@@ -186,7 +186,7 @@ impl Drain {
                 replicas as f64,
                 writers.into_iter().map(|it| cx.view.holding(it).share).sum(),
             ],
-            copied_bytes: cx.pace.copied_bytes,
+            copied_bytes: cx.pace.copied_bytes(),
             undone: cx.counters.moves_aborted,
         };
         let awaits_clients =

@@ -43,7 +43,6 @@ pub(crate) use self::{
     translator::Translator,
 };
 use self::{mailboxes::Call, pulse::Pulse, translator::Admitted};
-use crate::tuning::clients::THREADS_OF_A_BUSY_NODE;
 
 pub(crate) enum EdgeCommand {
     Instruct(Instructions),
@@ -72,11 +71,6 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    /// Whether the loop should leave to other threads all that it can.
-    pub(crate) fn are_busy(&self) -> bool {
-        self.commands.spread.threads() >= THREADS_OF_A_BUSY_NODE
-    }
-
     pub(crate) fn instruct(&mut self, partition: usize, instructions: Instructions) {
         *self.uncalled[partition].get_or_insert(0) += instructions.deliveries;
         self.commands.leave(partition, EdgeCommand::Instruct(instructions));

@@ -252,7 +252,7 @@ impl Config {
     pub(crate) fn settings(&self) -> decant_core::api::config::Config {
         let (front, tls) = (self.front.as_ref(), self.clients_use_tls());
         let doors = self.doors.as_ref().map(|it| it.pool(tls)).or(front.map(|it| it.pool(tls)));
-        let protocol = self.protocol.settings();
+        let mut protocol = self.protocol.settings();
         let memory_bytes = self
             .memory_bytes
             .map(u64::from)
@@ -260,13 +260,13 @@ impl Config {
             .unwrap_or(protocol.memory_bytes);
         let usual_budget = memory_bytes.div_ceil(BYTES_PER_SAVED_BYTE);
         let max_state_bytes = self.max_state_bytes.map_or(usual_budget, u64::from);
+        let workers =
+            self.cores.or(std::thread::available_parallelism().ok()).map_or(2, usize::from);
+        protocol.tuning.hosts.count = (workers * 2 / 3).clamp(1, crate::tuning::hosts::MOST_HOSTS);
         decant_core::api::config::Config {
             doors: doors.unwrap_or_default(),
             front: front.map(front::Front::layout),
-            workers: self
-                .cores
-                .or(std::thread::available_parallelism().ok())
-                .map_or(2, usize::from),
+            workers,
             memory_bytes,
             budget_bytes: max_state_bytes.max(usual_budget),
             max_state_bytes,

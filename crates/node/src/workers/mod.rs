@@ -7,6 +7,7 @@
 mod aborts;
 mod effects;
 mod gluttons;
+mod own;
 mod pool;
 #[cfg(not(linux))]
 mod portable;
@@ -17,14 +18,13 @@ mod thread_state;
 pub(crate) mod watchdog;
 
 use std::{
-    collections::VecDeque,
     io,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use decant_core::api::work::{JobId, Lane};
-use decant_core::driver::{Done, Job};
+use decant_core::driver::Job;
 #[cfg(not(linux))]
 use portable::{aborts, thread_state};
 pub(crate) use thread::{Roster, Runner, quieten_panics_in_turns};
@@ -34,15 +34,16 @@ pub(crate) use self::{
     aborts::{cancel_alarm, claim_thread},
     effects::EffectWatch,
     gluttons::Gluttons,
+    own::OwnJobs,
 };
-use crate::tuning::workers::{LOOK_GAP, PREFETCHED_JOBS};
+use crate::tuning::workers::LOOK_GAP;
 use crate::{clock::Clock, inbox::Inbox, observer::Observer};
 
 /// The event loop's handle on the workers.
 pub(crate) struct Workers {
     lanes: [LaneHandle; Lane::ALL.len()],
     /// Jobs that cost less than handing them to a worker would.
-    cheap: VecDeque<Job>,
+    pub(crate) own: OwnJobs,
     roster: Roster,
     /// When the first of the jobs under way would be overdue.
     next_overdue: Option<Instant>,
@@ -74,18 +75,15 @@ impl Workers {
             unsent: Vec::new(),
             needs_a_look: false,
         };
-        Self {
-            lanes: Lane::ALL.map(handle),
-            cheap: VecDeque::new(),
-            roster: roster.clone(),
-            next_overdue: None,
-        }
+        let lanes = Lane::ALL.map(handle);
+        let own = OwnJobs::new(lanes[Lane::Quick as usize].pool.clone());
+        Self { lanes, own, roster: roster.clone(), next_overdue: None }
     }
 
     /// The loop may itself run a job that is expected to take less than `cheap`.
     pub(crate) fn submit(&mut self, job: Job, cheap: Duration) {
         if job.lane == Lane::Quick && job.expected < cheap {
-            self.cheap.push_back(job);
+            self.own.jobs.push_back(job);
         } else {
             self.lanes[job.lane as usize].unsent.push(job);
         }
@@ -95,29 +93,15 @@ impl Workers {
     /// To wake a worker for a few, and then the loop for their results, would cost about as much again.
     pub(crate) fn keep_quick_jobs_within(&mut self, time: Duration) {
         let unsent = &mut self.lanes[Lane::Quick as usize].unsent;
-        let all = self.cheap.iter().chain(&*unsent);
+        let all = self.own.jobs.iter().chain(&*unsent);
         if !unsent.is_empty() && all.map(|job| job.expected).sum::<Duration>() < time {
-            self.cheap.extend(unsent.drain(..));
+            self.own.jobs.extend(unsent.drain(..));
         }
-    }
-
-    /// Lets the calling thread run jobs too, under the watchdog.
-    pub(crate) fn runner(&self) -> io::Result<Runner> {
-        Runner::new(&self.lanes[Lane::Quick as usize].pool)
-    }
-
-    pub(crate) fn has_cheap_jobs(&self) -> bool {
-        !self.cheap.is_empty()
-    }
-
-    pub(crate) fn take_cheap_job(&mut self) -> Option<Job> {
-        self.cheap.as_mut_slices().0.chunks_mut(PREFETCHED_JOBS).take(1).for_each(Job::prefetch);
-        self.cheap.pop_front()
     }
 
     /// Leaves to the workers the cheap jobs that the loop had no time for.
     pub(crate) fn give_up_cheap_jobs(&mut self) {
-        self.lanes[Lane::Quick as usize].unsent.extend(self.cheap.drain(..));
+        self.lanes[Lane::Quick as usize].unsent.extend(self.own.jobs.drain(..));
     }
 
     /// Hands the jobs of this pass over.
@@ -128,9 +112,9 @@ impl Workers {
         Ok(())
     }
 
-    /// Takes the results, and returns the jobs that have become overdue.
-    pub(crate) fn collect(&mut self, now: Instant, results: &mut Vec<Done>) -> Vec<JobId> {
-        let mut overdue = Vec::new();
+    /// Adds the results to those of its own jobs, and returns the jobs that have become overdue.
+    pub(crate) fn collect(&mut self, now: Instant) -> Vec<JobId> {
+        let (results, mut overdue) = (&mut self.own.results, Vec::new());
         let next =
             self.lanes.iter().filter_map(|lane| lane.pool.collect(now, results, &mut overdue));
         self.next_overdue = next.min();
@@ -138,13 +122,8 @@ impl Workers {
         overdue
     }
 
-    /// Notes that the loop's own thread is overdue with this job.
-    pub(crate) fn note_overdue(&self, job: JobId) {
-        self.roster.note_overdue(job);
-    }
-
     pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
         let look = self.lanes.iter().any(|lane| lane.needs_a_look).then_some(now + LOOK_GAP);
-        self.has_cheap_jobs().then_some(now).or(look).or(self.next_overdue)
+        (!self.own.jobs.is_empty()).then_some(now).or(look).or(self.next_overdue)
     }
 }

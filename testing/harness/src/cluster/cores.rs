@@ -196,7 +196,7 @@ impl KnownThreads {
         let times = || (Instant::now(), LoopTime::of_thread(folder));
         let first_look = || {
             match fs::read_to_string(folder.join("comm")).ok()?.split(['-', '\n']).next()? {
-                "loop" | "clients" | "sockets" => return Some(times()),
+                "loop" | "host" | "clients" | "sockets" => return Some(times()),
                 "quick" | "slow" | "store" => set_niceness(id, USUAL_IN_A_NODE - MOST_STEPS),
                 "bulk" => set_niceness(id, USUAL_IN_A_NODE),
                 _ => {}

@@ -7,7 +7,7 @@ use decant_core::Node;
 use decant_core::api::config::Identity;
 use decant_core::api::disk::{DiskEvent, DiskRequest};
 use decant_core::api::errors::{BackupError, DataError, Halt};
-use decant_core::api::operator::{Command, Notice, Reply, Ticket};
+use decant_core::api::operator::Notice;
 use decant_core::api::tuning::effects::TIME_TO_FINISH;
 use decant_core::api::warning::Warning;
 use decant_core::driver::{Action, Event, RestartReason};
@@ -15,6 +15,7 @@ use decant_core::ids::{ActorId, BuildId, EffectId, NodeId};
 use decant_core::time::{Instant, Now, WallTime};
 
 use super::disk::Reads;
+use super::hosts::HostThreads;
 use super::partitions::Threads;
 use super::watch::Watch;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
@@ -80,13 +81,14 @@ pub(crate) struct Process {
     pub(super) watch: Watch,
     pub(crate) node: Node,
     pub(super) threads: Threads,
+    pub(super) hosts: HostThreads,
     /// What its monotonic clock is ahead of the simulation's.
     pub(super) uptime: i64,
     inbox: VecDeque<Event>,
     wake_at: Micros,
     last_pass: Micros,
     /// Its budget of memory, as it must be by what the node has heard.
-    budget_bytes: u64,
+    pub(super) budget_bytes: u64,
 }
 
 /// How a process ends.
@@ -227,6 +229,7 @@ impl World {
             watch,
             node,
             threads,
+            hosts: HostThreads::default(),
             uptime,
             inbox,
             wake_at,
@@ -283,14 +286,8 @@ impl World {
 
     /// Adds a node's counters to the totals. It is the last thing that the node does.
     pub(crate) fn collect_counters(&mut self, host: Host) {
-        let Some(uptime) = self.machines[host].process.as_ref().map(|it| it.uptime) else { return };
-        let now = self.clocks(host, uptime);
-        let node = &mut self.machines[host].process.as_mut().expect("it is running").node;
-        node.handle(now, Event::Command(Ticket(0), Command::Status));
-        while let Some(action) = node.poll_action() {
-            if let Action::Reply(Ticket(0), Ok(Reply::Status(status))) = action {
-                self.totals.add_counters(&status.counters);
-            }
+        if let Some(process) = &self.machines[host].process {
+            self.totals.add_counters(process.node.counters());
         }
     }
 
@@ -344,6 +341,12 @@ impl World {
         }
     }
 
+    /// For how many steps of bulk work a pass has time.
+    pub(super) fn draw_steps(&mut self, host: Host) -> u32 {
+        let steps = pick(&mut self.rng, &[1, 3, u32::MAX, u32::MAX]);
+        if self.slowness_of(host).has_no_time { 0 } else { steps }
+    }
+
     /// One pass of the event loop.
     pub(super) fn wake(&mut self, host: Host) -> Verdict {
         let time = self.now();
@@ -364,23 +367,22 @@ impl World {
             self.detail(|| format!("n{host} <- {event:?}"));
             process.node.handle(began, event);
         }
-        let mut turns = pick(&mut self.rng, &[1, 3, u32::MAX, u32::MAX]);
-        if self.slowness_of(host).has_no_time {
-            turns = 0;
-        }
+        process.hear_hosts(began);
+        let mut turns = self.draw_steps(host);
         self.report_memory(&mut process, began);
         // Without a limit only the count can be wrong, and it would stay so.
         let is_audited = process.budget_bytes < u64::MAX || time / SECOND > (time - since) / SECOND;
-        let before = is_audited.then(|| process.node.audit_memory());
+        let before = is_audited.then(|| process.audit_memory());
         process.node.advance(now, &mut || turns.checked_sub(1).map(|left| turns = left).is_some());
         if let Some(before) = before {
-            check_budget(process.budget_bytes, &before, &process.node.audit_memory())?;
+            check_budget(process.budget_bytes, &before, &process.audit_memory())?;
         }
         let actions = Vec::from_iter(std::iter::from_fn(|| process.node.poll_action()));
         let deadline = process.node.deadline().0.saturating_add_signed(-process.uptime);
         let id = process.id;
         self.machines[host].process = Some(process);
         self.wake_by(host, deadline.max(time + 50));
+        self.order_hosts(host);
         self.grant_credit(id);
         self.perform_all(host, id, actions)
     }

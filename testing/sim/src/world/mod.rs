@@ -6,6 +6,7 @@ mod directory;
 mod disk;
 mod doors;
 pub(crate) mod front;
+mod hosts;
 mod link_credit;
 mod machine;
 mod network;
@@ -63,6 +64,8 @@ pub(crate) enum Happening {
     Wake(Host),
     /// A pass of the partition with this number, or after the last of the doors.
     Thread(NodeId, usize),
+    /// A pass of the lent host with this number.
+    HostThread(NodeId, usize),
     Post(NodeId, Event),
     Sync(NodeId),
     Work(NodeId, Job),
@@ -141,6 +144,7 @@ impl World {
     pub(crate) fn new(mut plan: Plan, trace: Trace) -> Self {
         if let Some(count) = std::env::var("STORY_HOSTS").ok().filter(|_| cfg!(test)) {
             plan.config.tuning.hosts.count = count.parse().expect("STORY_HOSTS is a number");
+            plan.lends_hosts = std::env::var("STORY_LENT").is_ok();
         }
         let history = Arc::new(Mutex::new(History::default()));
         Self {
@@ -234,6 +238,7 @@ impl World {
             Happening::Start(host) => self.start(host),
             Happening::Wake(host) => self.wake(host)?,
             Happening::Thread(node, number) => self.run_thread(node, number)?,
+            Happening::HostThread(node, number) => self.run_host(node, number)?,
             Happening::Post(node, event) => {
                 if let Some(host) = self.host_of(node) {
                     self.post(host, event);

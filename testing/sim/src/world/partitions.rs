@@ -53,11 +53,15 @@ impl World {
         self.wake_thread(host, number);
     }
 
+    pub(super) fn lag_of_a_thread(&mut self) -> Micros {
+        let longest = if self.rng.u8(..8) == 0 { self.plan.thread_lag } else { 0 };
+        self.rng.u64(..=longest.max(100))
+    }
+
     /// Nothing hurries a thread that is late already.
     fn wake_thread(&mut self, host: Host, number: usize) {
         if self.threads(host).is_some_and(|it| it.wake_at[number] == Micros::MAX) {
-            let longest = if self.rng.u8(..8) == 0 { self.plan.thread_lag } else { 0 };
-            let time = self.now() + self.rng.u64(..=longest.max(100));
+            let time = self.now() + self.lag_of_a_thread();
             let time = time.max(self.machines[host].paused_until);
             let process = self.machines[host].process.as_mut().expect("it is running");
             process.threads.wake_at[number] = time;

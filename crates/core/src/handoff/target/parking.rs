@@ -29,7 +29,7 @@ impl Arrival {
         if let Step::Claiming { write, .. } = &mut self.step
             && std::mem::take(&mut self.missed_verdict)
         {
-            cx.writes.abandon(*write);
+            cx.abandon(*write);
             *write = cx.submit(records::swap(&[self.offer.record], &[self.claim]));
         }
         step(self, parts);

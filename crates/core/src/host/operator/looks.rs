@@ -357,7 +357,7 @@ fn note_address(
 
 /// Says whom to ask for the page, and where to go on if that node doesn't answer.
 fn page_of_another(cx: &Context, from: ActorId, owner: String) -> ActorPage {
-    let last = cx.view.shard(from).map_or(Range::ALL.last, |shard| shard.range.last);
+    let last = cx.routes.get(from).map_or(Range::ALL.last, |route| route.range.last);
     ActorPage { actors: Vec::new(), next: id_after(last), missing: vec![owner] }
 }
 

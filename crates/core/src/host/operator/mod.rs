@@ -46,12 +46,12 @@ impl Host {
     pub(super) fn advance_commands(&mut self, cx: &mut Context, log: &mut Journal) {
         self.advance_treatments(cx, log);
         self.advance_looks(cx, log);
-        let (committed, now) = (log.committed(), cx.now.instant);
-        let due = self.commands.replies.extract_if(.., |it| it.0 <= committed || it.1 <= now);
+        let now = cx.now.instant;
+        let due = self.commands.replies.extract_if(.., |it| log.has_committed(it.0) || it.1 <= now);
         for (batch, _, ticket, outcome) in due {
             let why = "the node's log doesn't commit; a change may still take effect";
             let late = || Err(Refusal::TimedOut(why.into()));
-            cx.act(Action::Reply(ticket, if batch <= committed { outcome } else { late() }));
+            cx.act(Action::Reply(ticket, if log.has_committed(batch) { outcome } else { late() }));
         }
     }
 

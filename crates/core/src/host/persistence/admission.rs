@@ -113,7 +113,7 @@ impl Storage {
         let is_store_behind = || {
             self.checkpoints.awaited_bytes() + actors.shares.unstored.elsewhere()
                 > cx.config.idle_bytes().saturating_mul(2)
-                && cx.store.trouble(cx.now.instant).is_none()
+                && !cx.store.is_troubled(cx.now.instant)
         };
         self.free_bytes(cx, actors, need) > 0 && !(need.is_background() && is_store_behind())
     }

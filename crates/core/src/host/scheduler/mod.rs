@@ -124,8 +124,7 @@ impl Scheduler {
         let pop = || self.lanes[lane as usize].pop(cx.config.workers);
         let Next { actor, class, is_modest, since } = std::iter::from_fn(pop).find(is_ready)?;
         if matches!(class, Class::Client | Class::Hub) {
-            let now = cx.now.instant;
-            cx.overload.note(now.since(since), is_modest && lane == Lane::Quick, now);
+            cx.note_wait(cx.now.instant.since(since), is_modest && lane == Lane::Quick);
         }
         Some((actor, class))
     }
