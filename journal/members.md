@@ -41,4 +41,15 @@ Real-time receivers needed nothing: a letter's acknowledgement already makes the
 | no groups, a commit interval of 20 ms | 14.05 | 24.04 |
 | groups, the same | 14.14 | 14.46 |
 
-Those were three nodes of a debug build on three cores of a busy machine, with 300 players. Visits that are gathered for a long interval needed no change, since a letter's visit falls within the log's grace.
+Those were three nodes of a debug build on three cores of a busy machine, with 300 players.
+
+| median in ms, direct and through a player's actor; a release build on a contended host | without seats and groups | with them |
+| --- | --- | --- |
+| `third-of-the-fleet`, three runs | 19.5 and 32.0; 17.5 and 28.5; 16.7 and 27.6 | 17.7 and 18.8; 12.7 and 13.3; 4.11 and 4.24 |
+| `fleet-60` at an interval of 49 ms, one run | 112 and 172 | 69 and 111 |
+
+The goal was 0.3 ms more than a direct message. The least contended run met it, and the others didn't.
+
+**What is left.** I had guessed that gathered visits needed no change, since a letter's visit falls within the log's grace. `fleet-60` still lost an interval.
+The likely cause, from reading only: a node that is over 2 ms late runs the sender after the grace, and then gathers the receiver for the next cut (`host/scheduler/gathering.rs`).
+An early letter should pass its sender's `waited_for_cut` on, so that the receiver isn't gathered and hurries the log. That is not built.
