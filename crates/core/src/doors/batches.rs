@@ -5,7 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::api::tuning::doors::{
-    BATCH_BYTES, BATCH_SIZES, BATCH_TIMEOUTS, LEAST_BATCHES, RECENT_BATCHES, REMEMBERED_BATCHES,
+    BATCH_BYTES, BATCH_SIZES, BATCH_TIMEOUTS, LEAST_BATCHES, MOST_TIMES_SHORTEST, RECENT_BATCHES,
+    REMEMBERED_BATCHES,
 };
 use crate::context::Context;
 use crate::load::{Urgency, Work};
@@ -33,12 +34,21 @@ impl Batches {
             .min(BATCH_TIMEOUTS.1)
     }
 
-    /// What the gentle pace brings in the shortest hold, or the floor in the time of a slow batch.
+    /// What the gentle pace brings in a usual hold, or the floor in the time of a slow batch.
     pub(super) fn next_size(&self, cx: &Context) -> usize {
-        let quickest =
-            self.holds(REMEMBERED_BATCHES).min().filter(|_| self.batches.len() >= RECENT_BATCHES);
-        let gentle = due_within(cx, Urgency::Awaited, quickest.unwrap_or_default());
+        let gentle = due_within(cx, Urgency::Awaited, self.usual_hold());
         gentle.max(self.size_for_the_floor(cx)).clamp(BATCH_SIZES.0, BATCH_SIZES.1)
+    }
+
+    /// Where threads wait for cores, most of a hold is that wait, and batches that are sized by the shortest lag far
+    /// behind the pace.
+    fn usual_hold(&self) -> Duration {
+        let mut holds = Vec::from_iter(self.holds(REMEMBERED_BATCHES));
+        holds.sort_unstable();
+        match holds.len() {
+            ..RECENT_BATCHES => Duration::ZERO,
+            count => holds[count / 2].min(holds[0] * MOST_TIMES_SHORTEST),
+        }
     }
 
     fn size_for_the_floor(&self, cx: &Context) -> usize {
@@ -86,4 +96,15 @@ impl fmt::Display for Batches {
             "{sockets} sockets in {took:.0?}; its {count} batches were held {median:.1?}, at most {longest:.1?}"
         )
     }
+}
+
+#[test]
+fn the_usual_hold_is_the_median_and_follows_no_queue() {
+    let usual_ms = |holds: &[u64]| {
+        let mut batches = Batches::default();
+        holds.iter().for_each(|ms| batches.add(1, Instant(0), Instant(ms * 1000)));
+        batches.usual_hold().as_millis()
+    };
+    let holds: [&[u64]; 3] = [&[90, 90], &[20, 60, 500, 55, 70], &[20, 100, 200, 400, 800]];
+    assert_eq!(holds.map(usual_ms), [0, 60, 80]);
 }

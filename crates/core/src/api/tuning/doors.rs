@@ -55,9 +55,10 @@ pub(crate) const LEAST_BATCHES: usize = 4;
 pub(crate) const BATCH_TIMEOUTS: (Duration, Duration) = (ms(100), secs(10));
 /// How many batches count for the timeout.
 pub(crate) const RECENT_BATCHES: usize = 3;
-/// How many count for the shortest hold. That must not follow a queue at the target, since larger
-/// batches would only lengthen it.
+/// How many count for the usual hold, and how many times the shortest of those it is at most. It must not follow a
+/// queue at the target, since larger batches would only lengthen that.
 pub(crate) const REMEMBERED_BATCHES: usize = 24;
+pub(crate) const MOST_TIMES_SHORTEST: u32 = 4;
 /// How long no packet must have come here, or since a probe failed, before the next probe.
 pub(crate) const QUIET_TIME: Duration = ms(250);
 /// A target that has said that it is ready counts as such while no more pings than this are unanswered.
