@@ -26,6 +26,18 @@ The list shows what the hooks have said, and not what the runtime knows. So an e
 
 `Failure` isn't data, so the game says what a failure counts as. Asking nobody panics, since no last answer would come.
 
+## Costs
+
+These are from three nodes on three cores of a busy machine, in the tests' optimized build. Each asked actor was on any node, and answered at once.
+
+| | 10 | 1,000 | 10,000 |
+| --- | --- | --- | --- |
+| one call of `cx.sessions()` with so many sessions | 0.9 µs | 55 µs | 0.6 ms |
+| one call of `ask_all` for so many actors | 30 µs | 1.3 ms | 9 ms |
+| from the client's message to the answer that has them all | 7 ms | 44 ms | 230 ms |
+
+Asking 100,000 took 6.8 s. A gathering of 10,000 came back whole and in order through a crash of its node.
+
 ## Signing
 
 `--signing-key` takes the login service's private key. Letting the admin token open a client's session would have needed no key, but the cluster would then no longer trust *only* the studio's key.
