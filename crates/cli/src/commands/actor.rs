@@ -196,7 +196,7 @@ impl List {
         }
         is_complete.then_some(count).ok_or(Kind::Unhealthy.because(
             "the list may lack actors: a node gave no answer, sleepers are being tagged anew, or \
-             some actor's state can't be read; see `decant status`, and try again",
+             some actor can't be read or tagged; see `decant status` and the nodes' logs",
         ))
     }
 

@@ -23,7 +23,7 @@ pub enum Warning {
     CrashWouldHalt { actor: ActorId, why: Halt },
     #[error("{actor} goes back to what its log has, and runs its other turns again: {why}")]
     TakenBack { actor: Address, why: Halt },
-    #[error("no query finds {actor}, since {why}")]
+    #[error("no query finds {actor}, so those for its kind are incomplete: {why}")]
     Untagged { actor: Address, why: String },
     #[error("parked at {actor}: {input}")]
     Parked { actor: Address, input: String },

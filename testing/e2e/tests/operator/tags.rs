@@ -101,3 +101,20 @@ fn the_index_follows_an_import_a_reset_a_drain_a_crash_and_a_restore() -> Result
         "some are missing"
     )
 }
+
+/// It would leave every query for its kind incomplete.
+#[test]
+fn an_import_that_cannot_be_tagged_is_refused() -> Result<()> {
+    let plan = decant_harness::cluster::Plan { arguments: vec!["arena".into()], ..crate::plan(3) };
+    let cluster = Cluster::start(plan)?;
+    let line = |count| {
+        let team = Vec::from_iter((0..count).map(|it: u32| it.to_string()));
+        let field = json!({ "pulled": [0, 0], "steps": 0, "missing": [] });
+        let state = json!({ "teams": [team, []], "pulling": [], "field": field });
+        json!({ "actor": format!("match/{count}"), "version": 1, "state": state }).to_string()
+            + "\n"
+    };
+    has(&import(&cluster, "", line(128) + &line(129))?.exits_with(5)?, "can't be tagged")?;
+    let found = eventually(|| listed(&cluster, "--kind match --where player=0"))?;
+    check!(found.iter().eq(["match/128"]), "{found:?}")
+}

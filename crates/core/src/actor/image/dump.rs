@@ -192,6 +192,10 @@ fn whole_state(
         }
         let (mut instance, mut whole) =
             (game.import(actor, &given).map_err(|why| why.to_string())?, Vec::new());
+        // Nothing else can replace what a backup has, so that comes back without tags.
+        if !from_backup {
+            instance.tags().map_err(|why| format!("it can't be tagged: {why}"))?;
+        }
         instance.write_whole(&mut whole).map(|()| whole.into())
     };
     runner.run(actor, LOAD, convert).map_err(|why| why.reason).flatten()
