@@ -1,8 +1,9 @@
 //! A thread for each of a busy node's hosts.
 //!
-//! A light node drives its hosts on the event loop, since waking a thread costs more than a few turns do. Once
-//! that loop is busy it lends them out. Each then runs its quick turns beside its actors, in one core's cache, and
-//! the loop only passes mail and chunks on. `journal/partitioned-hosts.md` has the figures.
+//! A light node drives its hosts on the event loop, since waking a thread costs more than a few turns do. While its
+//! sockets are busy it lends them out. Each then runs its quick turns beside its actors, in one core's cache, and the
+//! loop only passes mail and chunks on. Every message passes that loop five times, so it goes before all other threads
+//! then. `journal/partitioned-hosts.md` has the figures.
 
 use std::{
     io,
@@ -17,28 +18,22 @@ use std::{
 
 use decant_core::{HostPartition, Node, Orders, api::work::Lane};
 
-use crate::tuning::clients::SHORT_PASS;
 use crate::tuning::event_loop::{LONGEST_SLEEP, OWN_JOBS_TIME};
-use crate::tuning::hosts::{BUSY_LOOP, CALM_FOR, CALM_LOOP, COUNTED_FOR, OWN_BACKLOG, STUCK_AFTER};
+use crate::tuning::hosts::{LENT_AFTER, RECALLED_AFTER, STUCK_AFTER};
 use crate::{
     clock::{Clock, bulk_budget},
     inbox::{Inbox, Input},
     stalls::Stopwatch,
     takeover::{self, Loop},
-    workers::OwnJobs,
+    workers::{self, OwnJobs},
 };
 
 /// The event loop's handle on the threads.
 pub(crate) struct HostThreads {
     /// One for each host, while that is lent.
     lent: Vec<Option<Lent>>,
-    /// Whether they stay lent however calm the node is.
-    for_good: bool,
-    /// What the loop and those threads have done since that moment.
-    since: Instant,
-    long_passes: Duration,
-    cpu: Duration,
-    calm_since: Option<Instant>,
+    /// Whether the node is busy, and since when that is as it is.
+    busy: (bool, Instant),
     clock: Clock,
     inbox: Inbox,
 }
@@ -52,42 +47,32 @@ struct Lent {
 }
 
 impl HostThreads {
-    pub(crate) fn new(node: &Node, for_good: bool, clock: Clock, inbox: Inbox) -> Self {
+    pub(crate) fn new(node: &Node, clock: Clock, inbox: Inbox) -> Self {
         let lent = (0..node.host_count()).map(|_| None).collect();
-        let (since, (long_passes, cpu, calm_since)) = (Instant::now(), Default::default());
-        Self { lent, for_good, since, long_passes, cpu, calm_since, clock, inbox }
+        Self { lent, busy: (false, Instant::now()), clock, inbox }
     }
 
-    pub(crate) fn are_lent(&self) -> bool {
-        self.lent.iter().any(Option::is_some)
-    }
-
-    pub(crate) fn note_cpu(&mut self, used: Duration) {
-        self.cpu += used;
-    }
-
-    /// Lends or recalls the hosts after a pass that `took` so long. Passes that are short, or only wait for a core,
-    /// would gain nothing by more threads.
-    pub(crate) fn note_pass(
+    /// Lends or recalls the hosts, once the node has been busy or calm for a while.
+    pub(crate) fn follow_load(
         &mut self,
         node: &mut Node,
         own: &OwnJobs,
-        (took, now): (Duration, Instant),
+        (is_busy, now): (bool, Instant),
     ) -> io::Result<()> {
-        self.long_passes += took.saturating_sub(SHORT_PASS);
-        let span = now.saturating_duration_since(self.since);
-        if span < COUNTED_FOR || self.lent.len() == 1 {
+        if is_busy != self.busy.0 {
+            self.busy = (is_busy, now);
+        }
+        let span = if is_busy { LENT_AFTER } else { RECALLED_AFTER };
+        if now < self.busy.1 + span || self.lent.len() == 1 {
             return Ok(());
         }
-        let is_busy = self.for_good || self.long_passes.min(self.cpu) > span.mul_f64(BUSY_LOOP);
-        let is_calm = !is_busy && self.cpu < span.mul_f64(CALM_LOOP);
-        self.calm_since = is_calm.then(|| self.calm_since.unwrap_or(self.since));
-        (self.since, self.long_passes, self.cpu) = (now, Duration::ZERO, Duration::ZERO);
         for number in 0..self.lent.len() {
-            if let Some(host) = is_busy.then(|| node.lend_host(number)).flatten() {
-                self.lent[number] = Some(self.spawn(number, host, own.another())?);
-            } else if self.calm_since.is_some_and(|since| now > since + CALM_FOR) {
+            if !is_busy {
                 node.recall_host(number);
+            } else if let Some(host) = node.lend_host(number) {
+                self.lent[number] = Some(self.spawn(number, host, own.another())?);
+                #[cfg(linux)]
+                crate::slices::shorten();
             }
         }
         Ok(())
@@ -95,12 +80,16 @@ impl HostThreads {
 
     fn spawn(&self, number: usize, host: Box<HostPartition>, own: OwnJobs) -> io::Result<Lent> {
         let ((sender, orders), obeyed) = (mpsc::channel(), Arc::<AtomicU64>::default());
-        let lent = Lent { orders: sender, sent: 0, obeyed: obeyed.clone(), owes: (0, self.since) };
+        let lent = Lent { orders: sender, sent: 0, obeyed: obeyed.clone(), owes: (0, self.busy.1) };
         let (clock, inbox, (first, taken, cpu)) =
             (self.clock, self.inbox.clone(), Default::default());
         let thread =
             HostThread { number, host, orders, first, taken, obeyed, own, cpu, clock, inbox };
         let watch = move || {
+            // The host's threads inherit both.
+            workers::lower_priority(workers::niceness(Lane::Quick));
+            #[cfg(linux)]
+            crate::slices::restore();
             let inbox = thread.inbox.clone();
             inbox.post(match takeover::run(thread, Duration::ZERO) {
                 Ok(((), thread)) => Input::HostIsBack(number, thread.host),
@@ -113,6 +102,8 @@ impl HostThreads {
     pub(crate) fn take_back(&mut self, node: &mut Node, number: usize, host: Box<HostPartition>) {
         self.lent[number] = None;
         node.take_back(host);
+        #[cfg(linux)]
+        crate::slices::restore();
     }
 
     /// Gives the lent hosts their orders.
@@ -156,9 +147,9 @@ struct HostThread {
 }
 
 impl HostThread {
-    /// Lets the host work, and gives the loop what that has made. The workers get the jobs that are slow, and
-    /// those for which it would need longer than `backlog`, since the hosts' loads may be far from even.
-    fn work(&mut self, now: Instant, reading: Duration, backlog: Duration) {
+    /// Lets the host work, and gives the loop what that has made. A host that is behind keeps its quick jobs: the
+    /// workers would only take the cores of other hosts. Its actors that stay behind go to the slow lane.
+    fn work(&mut self, now: Instant, reading: Duration, is_last: bool) {
         self.host.advance(self.clock.read(), &mut bulk_budget(now, reading));
         let mut jobs = Vec::new();
         while let Some(job) = self.host.poll_job() {
@@ -167,7 +158,7 @@ impl HostThread {
                 Lane::Slow | Lane::Bulk => jobs.push(job),
             }
         }
-        jobs.extend(self.own.take_beyond(backlog));
+        is_last.then(|| jobs.extend(self.own.jobs.drain(..)));
         let batches = Vec::from_iter(std::iter::from_fn(|| self.host.poll_batch()));
         if !batches.is_empty() || !jobs.is_empty() {
             self.inbox.post(Input::Host { batches, jobs, cpu: std::mem::take(&mut self.cpu) });
@@ -196,7 +187,7 @@ impl Loop for HostThread {
             self.taken += 1;
         }
         let now = stopwatch.lap("took orders in");
-        self.work(now, now - woke, OWN_BACKLOG);
+        self.work(now, now - woke, false);
         self.own.until = Some(stopwatch.lap("did its own work") + OWN_JOBS_TIME);
         Ok(())
     }
@@ -206,7 +197,7 @@ impl Loop for HostThread {
         if is_recalled || !self.own.results.is_empty() {
             let now = stopwatch.lap("ran turns");
             self.host.take_results(self.clock.read(), self.own.results.drain(..));
-            self.work(now, Duration::ZERO, if is_recalled { Duration::ZERO } else { OWN_BACKLOG });
+            self.work(now, Duration::ZERO, is_recalled);
             stopwatch.lap("did its own work");
         }
         self.obeyed.store(self.taken, Relaxed);

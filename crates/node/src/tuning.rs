@@ -168,6 +168,10 @@ pub(crate) mod clients {
     pub(crate) const DELIVERIES_WORTH_A_THREAD: usize = 24;
     /// That thread writes such a broadcast for at least so long between two of its passes.
     pub(crate) const BROADCAST_TIME: Duration = us(500);
+    /// Once the partitions keep this many threads busy, the event loop runs no turns itself, and lends its hosts out.
+    pub(crate) const THREADS_OF_A_BUSY_NODE: usize = 4;
+    /// From then on those threads come between the loop and the hosts.
+    pub(crate) const BUSY_NICENESS: i32 = 3;
     /// A thread that attends no partition wakes this often.
     pub(crate) const LONGEST_SLEEP: Duration = secs(60);
     /// How often a node whose entrance is closing looks whether its last connection has ended.
@@ -349,16 +353,13 @@ pub(crate) mod hosts {
 
     use super::{ms, secs};
 
-    /// A node has two hosts for three cores, since its sockets need the rest, and no more than so many.
+    /// A node with fewer cores has one host. Four gained little by two, and a drain of each has more moves.
+    pub(crate) const LEAST_CORES: usize = 6;
+    /// A larger one has two hosts for three cores, since its sockets need the rest, and no more than so many.
     pub(crate) const MOST_HOSTS: usize = 8;
-    /// The loop lends its hosts out once it has worked for this part of so long a time.
-    pub(crate) const BUSY_LOOP: f64 = 0.65;
-    pub(crate) const COUNTED_FOR: Duration = ms(100);
-    /// It takes them back once all together have used less than this part of a core for so long.
-    pub(crate) const CALM_LOOP: f64 = 0.6;
-    pub(crate) const CALM_FOR: Duration = secs(2);
-    /// A host's thread leaves to the workers the quick jobs that it wouldn't begin within this time.
-    pub(crate) const OWN_BACKLOG: Duration = ms(4);
+    /// The loop lends its hosts out once the node has been busy for so long, and takes them back once it hasn't.
+    pub(crate) const LENT_AFTER: Duration = ms(300);
+    pub(crate) const RECALLED_AFTER: Duration = secs(2);
     /// The loop stops while a host has left its orders for this long.
     pub(crate) const STUCK_AFTER: Duration = secs(1);
 }

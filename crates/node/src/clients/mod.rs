@@ -71,6 +71,11 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
+    /// Whether the loop should leave to other threads all that it can.
+    pub(crate) fn are_busy(&self) -> bool {
+        self.commands.spread.is_busy()
+    }
+
     pub(crate) fn instruct(&mut self, partition: usize, instructions: Instructions) {
         *self.uncalled[partition].get_or_insert(0) += instructions.deliveries;
         self.commands.leave(partition, EdgeCommand::Instruct(instructions));

@@ -10,7 +10,9 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR, MOST_PARTITIONS, SHORT_PASS};
+use crate::tuning::clients::{
+    BUSY_THREAD, COUNTED_FOR, MOST_PARTITIONS, SHORT_PASS, THREADS_OF_A_BUSY_NODE,
+};
 
 /// A power of two, and no more than there are cores: further threads would only take the loop's and the
 /// workers' shares of those. Of two cores, one is the loop's.
@@ -53,6 +55,10 @@ impl Spread {
 
     pub(super) fn threads(&self) -> usize {
         self.threads.load(Relaxed)
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.threads() >= THREADS_OF_A_BUSY_NODE
     }
 
     /// The thread that watches this partition's sockets and deadlines.

@@ -22,7 +22,7 @@ use super::{
     reading::Reading,
     spread::partitions_for,
 };
-use crate::tuning::clients::{LONGEST_SLEEP, MOST_PARTITIONS, UNTAKEN_WAIT};
+use crate::tuning::clients::{BUSY_NICENESS, LONGEST_SLEEP, MOST_PARTITIONS, UNTAKEN_WAIT};
 use crate::tuning::{clients::BROADCAST_TIME, event_loop::EVENTS_PER_LOOK};
 use crate::{
     clock::Clock,
@@ -95,6 +95,7 @@ impl ClientThreads {
         for (number, sleeper) in sleepers.into_iter().enumerate() {
             let mut thread = Thread {
                 number,
+                has_to_yield: config.settings().tuning.hosts.count > 1,
                 sleeper,
                 reading: reading(config),
                 duties: vec![Duty::default(); shared.partitions.len()],
@@ -136,6 +137,8 @@ fn reading(config: &Config) -> Reading {
 
 struct Thread {
     number: usize,
+    /// Whether it has yet to get behind the loop, as it must once the node is busy and lends its hosts.
+    has_to_yield: bool,
     sleeper: Sleeper<Call>,
     reading: Reading,
     /// One for each partition.
@@ -190,6 +193,9 @@ impl Thread {
 
     /// Begins or ceases to attend partitions.
     fn follow_spread(&mut self, shared: &Shared, now: Instant) -> io::Result<()> {
+        if shared.commands.spread.is_busy() && mem::take(&mut self.has_to_yield) {
+            crate::workers::lower_priority(BUSY_NICENESS);
+        }
         for (number, duty) in self.duties.iter_mut().enumerate() {
             let attends = shared.commands.spread.attendant(number) == self.number;
             if mem::replace(&mut duty.attends, attends) != attends

@@ -21,6 +21,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use crate::tuning::hosts;
 use decant_core::api::tuning::memory::BYTES_PER_SAVED_BYTE;
 use decant_core::version::{Version, Versions};
 use decant_directory::{EtcdOptions, EtcdTls};
@@ -262,7 +263,9 @@ impl Config {
         let max_state_bytes = self.max_state_bytes.map_or(usual_budget, u64::from);
         let workers =
             self.cores.or(std::thread::available_parallelism().ok()).map_or(2, usize::from);
-        protocol.tuning.hosts.count = (workers * 2 / 3).clamp(1, crate::tuning::hosts::MOST_HOSTS);
+        if workers >= hosts::LEAST_CORES {
+            protocol.tuning.hosts.count = (workers * 2 / 3).min(hosts::MOST_HOSTS);
+        }
         decant_core::api::config::Config {
             doors: doors.unwrap_or_default(),
             front: front.map(front::Front::layout),

@@ -27,7 +27,7 @@ use decant_core::api::work::{JobId, Lane};
 use decant_core::driver::Job;
 #[cfg(not(linux))]
 use portable::{aborts, thread_state};
-pub(crate) use thread::{Roster, Runner, quieten_panics_in_turns};
+pub(crate) use thread::{Roster, Runner, lower_priority, niceness, quieten_panics_in_turns};
 
 use self::pool::Pool;
 pub(crate) use self::{

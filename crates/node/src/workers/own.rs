@@ -1,11 +1,6 @@
 //! The quick jobs that a loop runs on its own thread, under a [`takeover`](crate::takeover).
 
-use std::{
-    collections::VecDeque,
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, io, sync::Arc, time::Instant};
 
 use decant_core::api::work::JobId;
 use decant_core::driver::{Done, Event, Job};
@@ -41,16 +36,6 @@ impl OwnJobs {
         self.until.filter(|until| !self.jobs.is_empty() && Instant::now() < *until)?;
         self.jobs.as_mut_slices().0.chunks_mut(PREFETCHED_JOBS).take(1).for_each(Job::prefetch);
         self.jobs.pop_front()
-    }
-
-    /// Gives up those that it wouldn't begin within this time.
-    pub(crate) fn take_beyond(&mut self, mut time: Duration) -> impl Iterator<Item = Job> {
-        let begins = |job: &&Job| {
-            let left = time.saturating_sub(job.expected);
-            !std::mem::replace(&mut time, left).is_zero()
-        };
-        let kept = self.jobs.iter().take_while(begins).count();
-        self.jobs.drain(kept..)
     }
 
     /// Goes on without the thread that is running this job.

@@ -437,7 +437,7 @@ pub(super) fn spawn(pool: Arc<Pool>, number: usize) -> io::Result<()> {
 
 /// When cores are short, the loop and the clients' sockets go before all workers, or the node
 /// would seem dead. Among the workers, quick turns go first.
-fn niceness(lane: Lane) -> i32 {
+pub(crate) fn niceness(lane: Lane) -> i32 {
     match lane {
         Lane::Quick => 5,
         Lane::Slow => 7,
@@ -445,12 +445,19 @@ fn niceness(lane: Lane) -> i32 {
     }
 }
 
+/// Puts the calling thread so many steps behind the event loop, for good.
+pub(crate) fn lower_priority(by: i32) {
+    Thread::current().lower_priority(by);
+}
+
 fn work(pool: &Pool, number: usize) -> io::Result<()> {
     let mut runner = Runner::new(pool)?;
-    runner.notes.thread.lower_priority(niceness(pool.lane));
+    lower_priority(niceness(pool.lane));
     #[cfg(linux)]
     if pool.lane == Lane::Quick {
         crate::slices::shorten();
+    } else {
+        crate::slices::restore();
     }
 
     let mut result = None;
