@@ -114,7 +114,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Logins, and a player's memory](logins.md): what the first thread and the queues took.
 - [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core. *Partly superseded.*
 - [A gateway for each partition](partitions-gateways.md): how news finds its partition, moving sockets between threads, and one line for a shared pool.
-- [A host for each partition](partitioned-hosts.md): the shared log and checkpoint, the boundary of a host, and what is left to build.
+- [A host for each partition](partitioned-hosts.md): the shared log and checkpoint, the boundary of a host, its thread, and what that gains.
 - [Spreading shards and limits over a node's hosts](spreading-over-hosts.md): shards are cut before they move, and hosts share each limit.
 - [Where a message's CPU time goes](message-costs.md): an account by thread and system call, four small gains, and why more threads don't lower the median.
 - [Fixed costs and a drain's worst waits](drain-waits.md): why pinning and a shorter commit interval gained nothing, and why data leaves as slowly as clients.

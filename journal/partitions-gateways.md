@@ -4,7 +4,7 @@
 moved socket. So a drain brought the gateway's work back to the loop just when the loop had least time. Each frame also crossed two more queues, and three rules of order between threads were
 tested on real clusters only.
 
-Now each partition has its sockets and its own gateway, as a state machine in core. The host, the log and the links are still on the control loop.
+Now each partition has its sockets and its own gateway, as a state machine in core. The log and the links are on the control loop, and [the hosts](partitioned-hosts.md) while the node is light.
 
 ## The choices
 

@@ -28,7 +28,7 @@ A shard used to follow its neighbour, to be merged with it, unless that host had
 
 ## Limits
 
-`host/commons.rs` lists them. Hosts will have threads, so no lock may be common to all messages.
+`host/commons.rs` lists them. Hosts have threads, so no lock may be common to all messages.
 
 | limit | how it is shared |
 | --- | --- |
