@@ -21,7 +21,8 @@ Its twin with one message, which had been seen at 80 to 87, took 68 to 84 MB in 
 
 **A fourth cause, found later.** The twins still took 55 to 104 MB on a crowded machine, and failed in 3 runs of 13. Samples of page faults with their stacks put 20 to 45 MB in one list: the mail that waited for the
 busy actor's next visit. The pool counts a tiny message as 68 bytes, and lets 120,000 into that list. Each connection that ends makes room in the gateway for the next one's, so the gateway's pool doesn't bound them.
-The list now holds `mailbox_bytes` by its true size, and further senders are called back as for any lack of room.
+The list now holds `mailbox_bytes` by its true size, and further senders are called back as for any lack of room. The three tests then took 69 to 96 MB in 24 runs.
+The mailbox itself took 61,000 such messages, at 224 bytes each, and is now full with 14,000. That gave 64 to 87 MB in 15 runs, which is less than the arithmetic had promised. The rest wasn't traced.
 
 **The cost.** What such a client had sent was never acknowledged, and nearly all of it was dropped before too. After a move, a gateway with over 4,096 messages
 waiting takes a pass more for each further 4,096.

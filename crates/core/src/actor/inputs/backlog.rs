@@ -25,8 +25,9 @@ impl Actor {
         now: Instant,
         report: &mut Report,
     ) {
-        let half = setup.tuning.credit.mailbox_bytes / 2;
-        if !self.mailbox.line.is_empty() && self.mailbox.from_clients.bytes <= half {
+        let bytes = setup.tuning.credit.mailbox_bytes;
+        let half = bytes / 2;
+        if !self.mailbox.line.is_empty() && self.mailbox.from_clients.fill(bytes) <= half {
             let mut line = std::mem::take(&mut self.mailbox.line);
             for id in line.call((half, usize::MAX), now, |it| self.awaited_since(it)) {
                 let out = &mut report.outputs;

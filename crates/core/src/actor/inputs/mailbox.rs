@@ -22,7 +22,7 @@ use crate::actor::{Actor, Report, Setup};
 use crate::api::client::Presence;
 use crate::api::errors::{Halt, went_back};
 use crate::api::jobs::PART;
-use crate::api::tuning::credit::{PLAYER_WINDOW_BYTES, RESENDS_PER_VISIT};
+use crate::api::tuning::credit::{MAILBOX_INPUTS, PLAYER_WINDOW_BYTES, RESENDS_PER_VISIT};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, Generation, NodeId, SessionId};
 use crate::mail::{
@@ -55,6 +55,11 @@ pub(in crate::actor) struct Inputs {
 }
 
 impl Inputs {
+    /// How much it takes of a mailbox that has `bytes`.
+    pub(super) fn fill(&self, bytes: usize) -> usize {
+        self.bytes.max(self.all.len().saturating_mul(bytes) / MAILBOX_INPUTS)
+    }
+
     fn insert(&mut self, place: usize, input: Input) {
         self.bytes += input.weight();
         self.news += usize::from(is_news(&input));
@@ -417,7 +422,7 @@ impl Actor {
                     let weight = message_weight(&message);
                     let is_modest =
                         session.taken() == session.ran && weight <= tuning.credit.allowance_bytes;
-                    let fits = queue.bytes < tuning.credit.mailbox_bytes
+                    let fits = queue.fill(tuning.credit.mailbox_bytes) < tuning.credit.mailbox_bytes
                         || is_modest
                         || session.client.backend;
                     let numbered = Numbered { origin: Origin::Session(id), seq, weight };

@@ -83,6 +83,8 @@ pub(crate) const OUTPUT_POOLS_FOR_DOWNLOADS: usize = 8;
 pub(crate) const WATCH_DOWNLOAD: Duration = ms(400);
 /// Its client may then be behind the least rate by one part in this many of `longest_stall`.
 pub(crate) const STALL_PARTS: u32 = 20;
+/// A mailbox is also full with this many inputs, since a small one takes several times its weight.
+pub(crate) const MAILBOX_INPUTS: usize = 14_000;
 /// What a waiting message takes beyond its weight, since it is also mail and in a mailbox, or is kept by its key.
 pub(crate) const BOOKKEEPING_BYTES: usize = 512;
 /// The pool for the unacknowledged letters of a node's actors is this many times `letter_backlog_bytes`.
