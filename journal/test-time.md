@@ -76,3 +76,22 @@ in many buffers of 32 to 512 KB, while a burst runs at 64 actors. No one cause w
 A heap profile of the two largest of 28 further runs had a peak of about 52 MB, of which no part is over a fifth: the broadcasts' bodies 10 MB, snapshots 5 to 8, the 64 mailboxes' queues 6 to 7, the images' entries
 3 to 5, the pass's list of actions 4, the keyed maps 4 and turns' records 2 to 4. So about 10,000 bodies were alive, where `kept_bytes` covers 4,000. By reading, a window of messages runs before the sessions that are shed have left.
 The rest of the growth wasn't live at that peak, and is probably what the allocator keeps. To free the spare room of each encoded body was tried and taken out: 44 to 90 MB in 28 runs without it, 44 to 94 with it, and a median of 56 in both.
+
+## A second hunt
+
+Two whole runs in a row had failed, each in a test that passes when run alone. So the tests of real processes ran in a loop beside compilers, at load averages of 50 to 240, and kept their logs (`DECANT_TEST_LOGS`).
+
+| test | cause | remedy |
+| --- | --- | --- |
+| `clients_are_told_the_public_names_of_doors` | The product's. Until a node knew that another had a door, its welcome named the nodes' own addresses. | It names the doors, if those have public names. |
+| `nodes_with_empty_disks_refuse_an_etcd…` | The product's. If every node read the store's mark before the directory, the recovery was refused without a word of the mark. | The refusal names the mark. |
+| `thousands_of_tells_…` | The product's: [tiny messages took more than their pool knew](bugs/hang-ups-filled-a-node.md). | Two bounds. These tests remain the closest to their limit. |
+| `decant_rolls_forward_back_and_forward…` | The test removed a link that a starting forwarder had yet to follow. | A rename replaces it. |
+| `a_node_that_restarts_with_no_fault…` | The restart came after the end of a run of 3 s. | Such runs last 8 s. |
+| `parts_that_start_by_themselves…` | The lab counted spare connections as streams. | It reports no more streams than clients. |
+| two of the edge's tests of doubt | Two orders ran in one pass of the test's server, so the second met the first one's event. | The second waits for the next pass. |
+| any that asks one node after another | One node's view may be behind another's. This was found by reading. | A cluster is settled once each node says so, and an overview first catches up with the directory. |
+
+The two failures that began this weren't seen again. Their causes were found by reading, and each has a unit test.
+
+**Left as it is.** `a_small_sick_node…` and `a_small_spot_notice…` each failed once at a load average of over 200, where quiet messages took 0.3 to 0.6 s. Both need a drain to end in time.
