@@ -99,6 +99,10 @@ what the node says is free of its budget, and an export's batch is a quarter of 
 With `times=3` in the case above, and a debug build, the import's peak was 46 MiB in place of 91. It took in only 13 MB a second, where the optimized build had taken 75, so a small node pays with speed.
 The job reached 80 MiB, and the export after it 84. That is still 5% too much, and what takes it wasn't traced. The hundredfold run wasn't repeated.
 
+Three later runs of a debug build on a crowded machine reached 78, 79 and 92 MiB, of which 34 are the program's own pages. As the job begins, the node goes from about 30 threads to between 115 and 244,
+and its heap grows by 14 to 22 MB. The run with most threads was the largest. Giving a small node's lists 8 reads in place of 48 was tried and taken out: two runs reached 79 and 87 MiB, with 88 and 164 threads.
+So those reads aren't the only source of the threads. The store's pool of them is the next thing to look at.
+
 ## Before it went in
 
 Core's tests, all 803 stories, the pinned seeds, the node's and the kit's tests passed. Of 300 fresh seeds one failed: in 7304195 a player with tiny pools waits 4.7 s, and 4.0 s without the budget.
