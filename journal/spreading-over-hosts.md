@@ -23,8 +23,8 @@ A shard used to follow its neighbour, to be merged with it, unless that host had
 
 **What it costs.** A drain of a node with few actors now has as many moves as that of a loaded one: sixteen, or 32 if the targets have eight hosts. A starved founder with four hosts and all ids emptied itself in 15 s, where the story allows 8.
 
-**What it doesn't do.** Actors that turn hot on one host stay together. A node of version 19 knows no grain, so what it gives during an upgrade can fill one host, and a group that it has cut can lie on two.
-`host_shares` in a node's status shows uneven hosts, and a drain of the node mends both.
+**What it doesn't do.** Actors that turn hot on one host stay together. A node of version 19 knows no grain, so what it gives during an upgrade can fill one host.
+`host_shares` in a node's status shows uneven hosts, and a drain of the node mends that. The piece of a group that version 19 has cut reaches its neighbour's host by way of another node, so on a lone node it may stay apart.
 
 ## Limits
 
@@ -42,3 +42,17 @@ A shard used to follow its neighbour, to be merged with it, unless that host had
 
 `STORY_HOSTS=4` failed 23 of the simulator's 814 tests at first, with three seeds each. Six failed for limits that each host had whole.
 Two found a bug of the first rule above: a proxy ran a founder's write only if that had one shard, so a founder without the directory never learnt that it had won.
+
+Once hosts had threads, 10 of 828 failed, with one seed each. One was a group that stayed cut, which is mended. In another, the simulated player's dials reached no node. The other eight pin figures of one host:
+
+| story | with four hosts |
+| --- | --- |
+| Three of `planning`, and one each of `stops` and `sickness` | They count or time moves, of which there are more. |
+| A burst of idle actors, with `max_idle_bytes` at 0 | Each host keeps its last idle actor. |
+| Small turns that run together | A host that has lately run no turn doesn't wait for the next batch. |
+| The backlog of an owner with one worker | 331 messages waited at the owner, and the story allows 200. The quick lane isn't shared, which is the likely cause. |
+
+## What wasn't worth it
+
+- **Encoding and decoding mail on the hosts' threads.** In one profile on a crowded machine, the loop of `one-node` took 2.5 of a message's 54 µs, at 40,000 a second on four cores. With three nodes it took 13%, and the codec about an eighth of that.
+- **One meter for all four timings of commits.** `Pressure` caps each commit, `CommitInterval` takes a tick's mean, `Meter` a round's, and `Overload` looks for a standing queue. They share one call already, and a common reading would save hardly a line.

@@ -7,27 +7,28 @@ use crate::context::Context;
 use crate::hosts::Hosts;
 use crate::ids::{ActorId, Range};
 use crate::peer::handoff::Purpose;
+use crate::placer;
 
 /// A shard that begins within a group is split behind that group. The piece goes to the owner of the group's
-/// first id, which merges it. If it is on another host of that node already, it stays there until the next drain.
-pub(super) fn next(cx: &Context, hosts: &Hosts) -> Option<Choice> {
-    let idle = hosts.shards().filter(|it| cx.me.has_groups() && it.is_idle());
-    idle.map(|it| (it.record(), it.host)).find_map(|(shard, host)| {
-        let range = shard.range;
+/// first id, which merges it. From another host of that node, it gets there by way of any other node.
+pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
+    let has_groups = cx.me.has_groups();
+    hosts.shards().filter(|it| has_groups && it.is_idle()).find_map(|piece| {
+        let (shard, range) = (piece.record(), piece.record().range);
         let first = Some(Range::group(range.first).first).filter(|it| *it < range.first)?;
         let owner = cx.view.member(cx.view.shard(first)?.owner)?;
-        if !range.is_one_group() {
-            Some(Choice::isolate(shard, range.first))
+        let takes = relieves(&cx.me);
+        let target = if !range.is_one_group() {
+            return Some(Choice::isolate(shard, range.first));
         } else if owner.id() == cx.me.id {
             let below = hosts.shard(ActorId(range.first.0 - 1)).filter(|it| it.is_idle())?;
-            (below.host == host).then(|| Choice::merge(vec![below.record(), shard]))
+            if below.host == piece.host {
+                return Some(Choice::merge(vec![below.record(), shard]));
+            }
+            placer::pick_by_share(cx, &[], takes)?
         } else {
-            let purpose = Purpose::Required;
-            (owner.takes_actors() && relieves(&cx.me)(owner.identity())).then_some(Choice::Move {
-                range,
-                target: owner.id(),
-                purpose,
-            })
-        }
+            (owner.takes_actors() && takes(owner.identity())).then(|| owner.id())?
+        };
+        Some(Choice::Move { range, target, purpose: Purpose::Required })
     })
 }

@@ -3,7 +3,7 @@
 use decant_core::api::directory::{SHARD, Txn};
 use decant_core::ids::{ActorId, Range};
 
-use super::stage::tell_with;
+use super::stage::{tell_with, tell_with_any_hosts};
 use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Input, Verdict, ensure};
@@ -108,7 +108,7 @@ fn a_move_of_a_member_takes_its_group_along_and_nobody_else() {
 
 #[test]
 fn a_group_that_the_release_before_has_cut_is_put_together() {
-    tell_with(
+    tell_with_any_hosts(
         |plan| plan.actors = 8,
         |world| {
             world.sit(ANCHOR)?;
