@@ -180,14 +180,20 @@ fn a_home_that_is_full_holds_up_neither_a_drain_nor_a_roll() {
 
 #[test]
 fn actors_leave_a_draining_node_though_its_doors_find_no_taker() {
-    tell_balanced(with_cells, |world| {
+    let full_nodes = |plan: &mut Plan| {
+        with_cells(plan);
+        plan.config.max_connections = 1;
+    };
+    tell_balanced(full_nodes, |world| {
         world.seat_plain_clients()?;
-        (0..5).for_each(|host| world.refuse_sockets_at(host));
-        world.order_drain(1, Command::Drain);
+        let host = world.owner(0)?;
+        world.order_drain(host, Command::Drain);
         world.run_for(12 * SECOND)?;
-        ensure!(world.status(1)?.ranges.is_empty(), Progress, "its actors wait for its doors");
-        world.take_sockets_again();
-        world.until_safe(1, 60 * SECOND).map(drop)
+        let status = world.status(host)?;
+        ensure!(status.connections > 0, Progress, "its doors have left");
+        ensure!(status.ranges.is_empty(), Progress, "its actors wait for its doors");
+        world.order(host, Command::Uncordon);
+        Ok(())
     });
 }
 
