@@ -45,3 +45,5 @@ Seven nodes of a debug build on three cores, three of them in the pool, one run 
 | 2,400 | 5.8 s | 10.1 s | 5.2 s | 2.3 s |
 
 A drain is bounded by the two arrivals that a target takes at once. Moving many shards in one handoff would mend that, and wasn't tried. The players' delays weren't measured.
+
+A second trial killed a node with 1,000 groups, beside one empty node of its pool. Three recoveries took 8.0, 3.9 and 4.2 s, since one target takes eight shards at once. So a recovery now uses all nodes after its first second.

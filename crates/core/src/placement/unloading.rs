@@ -78,6 +78,10 @@ fn takes(cx: &Context) -> impl Fn(&Identity) -> bool + use<> {
     takes_in_a_drain(&cx.me, is_ordered)
 }
 
+fn has_leisure(cx: &Context) -> bool {
+    cx.drain_deadline.is_none_or(|it| it.has_leisure(cx.now.instant))
+}
+
 fn has_room(cx: &Context, node: NodeId, load: Load) -> bool {
     cx.peers.is_worth_a_wait(node, Cargo::Shard, cx.now.instant)
         && cx.peers.report(node).is_none_or(|it| it.fullness_with(load) <= CROWDED)
@@ -98,7 +102,8 @@ fn to_any(
 ) -> Option<Choice> {
     let (takes, home) = (takes(cx), home(cx, shard.range, load));
     let fits = |node: &Identity| takes(node) && home.is_none_or(|home| home == node.id);
-    let (target, fullest) = placer::pick_for_load(cx, (shard, load), promised, fits)?;
+    let (target, fullest) =
+        placer::pick_for_load(cx, (shard, load), has_leisure(cx), promised, fits)?;
     Some(Choice::Move { range: shard.range, target, purpose: Purpose::Unload(fullest) })
 }
 
@@ -125,7 +130,8 @@ fn fill(
         return to_any(cx, shard, load, promised);
     }
     let is_listed = |node: &Identity| fit.binary_search(&node.id).is_ok();
-    let (target, fullest) = placer::pick_for_load(cx, (shard, load), promised, is_listed)?;
+    let (target, fullest) =
+        placer::pick_for_load(cx, (shard, load), has_leisure(cx), promised, is_listed)?;
     let due = Shares::of(&cx.view).due(cx.view.member(target)?.identity());
     let purpose = Purpose::Fill { fullest, most_share: due + SHARE_TOLERANCE * unit };
     Some(Choice::Move { range, target, purpose })

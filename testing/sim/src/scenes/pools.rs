@@ -7,7 +7,7 @@ use decant_core::api::operator::Command;
 
 use super::stage::{Seat, tell_balanced};
 use crate::Plan;
-use crate::agenda::SECOND;
+use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, Occasion, address};
 use crate::world::{Host, World};
@@ -265,6 +265,30 @@ fn a_pool_is_given_no_more_shards_than_a_node_may_have() {
         let (outside, _) = world.outside()?;
         // Each giver's last offers may cross.
         ensure!((24..=40).contains(&outside), Progress, "{outside} of 200 are outside");
+        Ok(())
+    });
+}
+
+/// The pool's other node alone would need over five seconds.
+#[test]
+fn a_recovery_of_many_groups_does_not_wait_for_their_pool() {
+    let plan = |plan: &mut Plan| {
+        with_pool(plan);
+        plan.pools.of_games = [&[("match", "big"), ("room", "big")]; 2];
+    };
+    tell_balanced(plan, |world| {
+        world.seat_many(0..360)?;
+        world.run_for(15 * SECOND)?;
+        let dead = format!(r#""owner":"{}""#, world.node_on(0).expect("it runs"));
+        world.plan.directory_latency = 100 * MILLISECOND;
+        world.power_off(0)?;
+        let since = world.now();
+        world.until("the recovery", |world| {
+            world.directory.keys.values().all(|it| !it.contains(&dead))
+        })?;
+        let took = world.now() - since;
+        world.plan.directory_latency = 3 * MILLISECOND;
+        ensure!(took < 4500 * MILLISECOND, Progress, "it took {took} µs");
         Ok(())
     });
 }
