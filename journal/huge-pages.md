@@ -28,6 +28,12 @@ So both together save about 7%. Groups of six differ by 3% without any cause. Th
   A program that was just written is refused until it has reached the disk, which the later tries see to.
 - **A debug build does none of this.** Its code is several times as large, and would all count as resident.
 
+## On 32 cores
+
+**`fleet-200` got less than this.** In three runs of a release build, no code was in huge pages, and only 10 to 16 MB of each node's heap, 85 s after the run began. We don't know why the kernel refused the code.
+The build with link-time optimization and that machine are both suspects, since all runs above had neither. A message took 356 µs in the one quiet run, against 363 to 380 for an earlier commit on another day.
+The effect of a collapse on the worst waits of `drain-one` was not timed.
+
 ## What failed
 
 - **Stretches that are only two fifths full** gave 38 MB in place of 32, and no gain: 10.7 against 10.4.

@@ -48,7 +48,7 @@ The wide setup shows what grows with the cluster. Its nodes took 3.1% of a core 
 | Listing the other doors for clients, in every tick | 2.2 | At most once in 2 ms for each door. |
 | Asking the kernel for waiting connections before each batch | 2% of what the slice's drain added | Only when the door seems empty. |
 
-These three changes were not timed by themselves.
+These three changes were not timed by themselves. In `fleet-200` etcd still sends 93,000 events or more, where the short runs before had 47,000 to 99,000. So the patience with relays shows no gain yet.
 
 ## What is left
 

@@ -111,3 +111,27 @@ It ran in turn with 7d97cce5, both in the newer lab, on a quiet host.
 
 **What stands in the way.** A message is 15% cheaper, and the quiet fleet no longer queues. But the drain still fills the machine, and its connections take twice as long to leave as its actors.
 The last node again had no more to move than the others. System calls and interrupts are still 41% of the cores, so the next gains are in fewer packets and in cheaper moves of sockets.
+
+## At de633e16: `fleet-200`
+
+It ran in turn with 7d97cce5, both in the newer lab. **Only the last new run had a quiet host.** In those with a star, the host kept the cores waiting for 160 to 1,230 s in all, and took 3 to 13% of the machine during the drain.
+So the two sides can be compared only roughly, and only that one run can be set beside the table above.
+
+| | 7d97cce5 | de633e16 |
+| --- | --- | --- |
+| The host's share during the drain | 13%\*, 8%\*, 4%\* | 8%\*, 3%\*, 0% |
+| Verdict | **failed** (1 reconnect), **failed** (59), passed | passed three times |
+| **Slowest drain** (limit 1.6 s) | 87, 69, 58 s | 51, 36, 24 s |
+| **Main number** (limit 0.1 s) | 139, 90, 85 s | 37, 24, 3.1 s |
+| Actors gone: half, 90%, last (the quiet run) | | 8.3, 11.8, 16.9 s |
+| Connections gone | | 18, 22, 24 s |
+| Replicas gone, and safe | | 21, 22, 24 s |
+| A quiet message: median; slowest 1% | 1,529, 1,192, 1,936 ms; 10.2, 10.8, 9.2 s | 129, 239, 97 ms; 0.59, 2.9, 0.28 s |
+| CPU time for a message | 432, 447, 400 µs | 367, 376, 356 µs |
+| Cores of the nodes; of the generators | 21 to 22; 4.3 to 4.8 | 21 to 22; 4.1 to 4.4 |
+| Cores: programs, system calls, interrupts, disk, idle (the quiet run) | | 49%, 26%, 16%, 2%, 8% |
+| The median draining node's loop: ran, waited for a core | | 5%, 62% |
+| The last node's | | 6%, 65% |
+
+**What stands in the way.** The quiet run is a little better than the best of d72db747 in its main number, its drain and its CPU time, but one run proves no gain. The drain still fills the machine, and there is no slack:
+with 3 to 8% of the CPU time taken away, players waited for half a minute, though none reconnected. On that machine [the code got no huge pages](huge-pages.md#on-32-cores), and etcd still sent 93,000 to 130,000 events to watchers.
