@@ -187,7 +187,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Bugs](bugs.md): what the fault tests found, each with its regression test. *Partly superseded.*
 - [The manual](manual.md): what left `docs/`, and how we checked that no limit was lost.
 
-[`attempts/`](attempts) keeps the designs that lost, as patches.
+[`attempts/`](attempts) keeps the designs that lost, as patches. `new-lab-on-7d97cce5.patch` there gives that commit the newer lab, so that the two can be timed in turn.
 
 ## Old words
 
