@@ -247,6 +247,16 @@ pub(crate) struct ActorRequest {
     pub(crate) actor: ActorName,
 }
 
+/// A [`Query`](decant_core::api::tags::Query), which as a game's data would pass over unknown keys.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FindRequest {
+    pub(crate) kind: String,
+    pub(crate) tags: BTreeMap<String, Vec<String>>,
+    pub(crate) limit: u32,
+    pub(crate) from: Option<String>,
+}
+
 /// The body of an order that has no options.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -35,9 +35,10 @@ use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
     Settlement, Tail, TurnLine,
     messages::{
-        ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, ImportRequest, LiftRequest,
-        MAX_IMPORT_BYTES, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
-        PlainRequest, Reports, ReportsRequest, SettleRequest, SubjectRequest, WhereRequest,
+        ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, FindRequest, ImportRequest,
+        LiftRequest, MAX_IMPORT_BYTES, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest,
+        ParkedRequest, PlainRequest, Reports, ReportsRequest, SettleRequest, SubjectRequest,
+        WhereRequest,
     },
     orders,
     token::{Holder, Scope},
@@ -390,8 +391,9 @@ async fn list_actors(State(node): Here, Body(body): Body<ListRequest>) -> Answer
     node.list_actors(body).await.map(Json)
 }
 
-async fn find_actors(State(node): Here, Body(body): Body<tags::Query>) -> Answer<Json<Found>> {
-    node.find_actors(body).await.map(Json)
+async fn find_actors(State(node): Here, Body(body): Body<FindRequest>) -> Answer<Json<Found>> {
+    let FindRequest { kind, tags, limit, from } = body;
+    node.find_actors(tags::Query { kind, tags, limit, from }).await.map(Json)
 }
 
 async fn show_actor(
