@@ -135,3 +135,27 @@ So the two sides can be compared only roughly, and only that one run can be set 
 
 **What stands in the way.** The quiet run is a little better than the best of d72db747 in its main number, its drain and its CPU time, but one run proves no gain. The drain still fills the machine, and there is no slack:
 with 3 to 8% of the CPU time taken away, players waited for half a minute, though none reconnected. On that machine [the code got no huge pages](huge-pages.md#on-32-cores), and etcd still sent 93,000 to 130,000 events to watchers.
+
+## At 07f60e9e: hosts on threads
+
+These ran in turn with 7d97cce5, both in the newer lab, on a quiet host. `busy-rooms` ran only twice on each side, for lack of time.
+
+| | 7d97cce5 | 07f60e9e | limit |
+| --- | --- | --- | --- |
+| `drain-one`: main number, ms | 29.2, 25.2, 31.3 | 22.5, 20.9, 21.2 | 4 |
+| its quiet median, ms; CPU time, µs | 5.5 to 6.1; 171 to 181 | 5.5; 174 to 177 | 0.9; 46 |
+| `third-of-the-fleet`: main number, ms | 38, 54, 57 | 43, 43, 48 | 4 |
+| its slowest drain, s; CPU time, µs | 4.2 to 4.3; 311 to 323 | 4.2; 311 to 323 | 0.8 |
+| `busy-rooms`: main number, ms | 48, 59 | 52, 65 | |
+| its quiet median, ms | 4.6, 4.5 | 5.0, 5.1 | |
+| `big-nodes`: main number, s | 3.4 (**failed**), 4.3, 7.0 (**failed**) | 0.85, 0.80, 0.91 | 0.004 |
+| its actors gone; connections gone; safe, s | 6.7 to 7.9; 9.4 to 10.3; 15 | 5.5 to 6.2; 7.3 to 7.4; 7.7 to 7.8 | 0.5 |
+| its quiet median, ms; CPU time, µs | 103, 101, 103; 73 to 74 | 69, 67, 59; 85 | |
+| its cores: programs, system calls, interrupts, idle | 43%, 17%, 13%, 26% | 50%, 19%, 15%, 16% | |
+| its draining loop: ran, waited for a core | 38%, 10% (one run) | 38 to 40%, 36 to 39% | |
+
+No run had an error, and the two old runs of `big-nodes` failed by their deadline.
+
+**The hosts' threads lower the quiet median of `big-nodes` by a third, and do nothing for its drain.** With only the gateways on threads, its main number was the same, its drain took 7 s, and a message cost 75 µs in place of 85.
+The loop now waits for a core as long as it runs, so the limit is the machine again, and a message has to get cheaper.
+`drain-one` gains a quarter of its main number. `third-of-the-fleet` shows no gain, and `busy-rooms` may be a little worse. The huge pages' 7% shows in none of these.
