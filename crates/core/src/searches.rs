@@ -91,6 +91,10 @@ impl Searches {
         let Some(search) = self.open.get_mut(&number) else { return };
         search.hits.extend(hits.into_iter().filter(|(id, _)| search.left.get(*id).is_some()));
         search.may_lack_some |= may_lack_some;
+        // A slow owner is asked again. To follow both of its answers would double its work from then on.
+        if searched.iter().all(|range| search.left.within(*range).next().is_none()) {
+            return;
+        }
         searched.into_iter().for_each(|range| search.left.remove(range));
         if let Some(beyond) = search.beyond_the_page() {
             search.left.remove(beyond);

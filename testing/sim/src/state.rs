@@ -317,6 +317,9 @@ impl<R: Root> Instance for Kept<R> {
 
     fn tags(&self) -> Result<Vec<u8>, String> {
         match self.witness.has_tags {
+            true if self.witness.version > 1 && self.witness.history().release_spoils_tags => {
+                Err("there are too many".into())
+            }
             true => crate::queries::tags(self.witness.version, self.root.live.state().last),
             false => Ok(Vec::new()),
         }

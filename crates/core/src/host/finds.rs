@@ -10,7 +10,7 @@ use super::{Host, Journal};
 use crate::api::tags::{Hit, Tagging};
 use crate::api::tuning::tags::FIND_EFFORT;
 use crate::context::Context;
-use crate::ids::{self, NodeId, Range};
+use crate::ids::{self, ActorId, NodeId, Range};
 use crate::log::ChunkNumber;
 use crate::object_layout::{Class, Label};
 use crate::peer::Traffic;
@@ -112,17 +112,19 @@ impl Host {
         due.for_each(|(_, to, answer)| cx.send(to, answer));
     }
 
-    /// Adds the hits in `range`, and returns what is left of it. Each step leaps to the next actor with one of the
-    /// terms, so the rarest of them sets the cost.
+    /// Adds the hits in `range`, and returns what is left of it. Each term in turn goes to its next actor,
+    /// so the rarest of them sets the cost.
     fn search(&self, wanted: &mut Wanted, mut range: Range, answer: &mut Answer) -> Option<Range> {
         let (index, mut agreeing) = (&self.storage.index, 0);
-        for term in wanted.terms.iter().cycle() {
+        let mut cursors = Vec::from_iter(wanted.terms.iter().map(|it| index.with(*it, range)));
+        for at in (0..cursors.len()).cycle() {
             if answer.hits.len() >= wanted.limit || wanted.steps == 0 || wanted.bytes == 0 {
                 break;
             }
-            let id = index.first_with(*term, range)?;
+            let (id, steps) = cursors[at].seek(range.first);
+            let id = id?;
             agreeing = if id == range.first { agreeing + 1 } else { 1 };
-            (range.first, wanted.steps) = (id, wanted.steps - 1);
+            (range.first, wanted.steps) = (id, wanted.steps.saturating_sub(steps));
             if agreeing == wanted.terms.len() {
                 if let Some((label, hit)) = index.get(id).and_then(|it| Some((it, wanted.hit(it)?)))
                 {
@@ -135,12 +137,19 @@ impl Host {
         Some(range)
     }
 
+    /// The actors whose tags this build can't derive.
+    pub(super) fn untagged(&self) -> impl Iterator<Item = ActorId> {
+        let index = &self.storage.index;
+        let all = index.taggings.classes().flat_map(|class| index.untagged(class, Range::ALL));
+        all.filter(|id| index.get(*id).is_some())
+    }
+
     /// Whether some actor in `range` may be of this kind, though the index lacks its tags.
     fn may_lack(&self, class: Class, range: Range) -> bool {
         let (index, mut sleeping) =
             (&self.storage.index, self.storage.catalog().sleeping_classes());
         index.in_doubt(range).next().is_some()
-            || index.first_with(index.taggings.failed(class).as_number(), range).is_some()
+            || index.untagged(class, range).next().is_some()
             || sleeping.any(|it| it.may_be_of_kind(class) && index.taggings.is_outdated(it))
     }
 }

@@ -5,6 +5,7 @@ use super::shard::Gate;
 use super::shard::Shard;
 use super::{Host, HostReport, Journal, Measure, Patients, Summary, Survey};
 use crate::api::operator::MemoryAudit;
+use crate::api::tuning::operator::ACTORS_NAMED;
 use crate::checkpoints::Unstored;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
@@ -61,6 +62,7 @@ impl Host {
             awaits_log: self.has_waiting_results(),
             waking: self.storage.waking(),
             unreadable_objects: self.storage.unreadable_objects().collect(),
+            untagged: self.untagged().take(ACTORS_NAMED).collect(),
             outlived_quarantine: self.ended_lives().map(|(actor, _)| actor.clone()).collect(),
             moves: Vec::new(),
             parked_move: None,

@@ -142,6 +142,8 @@ pub(crate) struct Survey {
     /// How many actors wait for the object store to give their images.
     pub(crate) waking: usize,
     pub(crate) unreadable_objects: Vec<String>,
+    /// The first few actors whose tags this build can't derive.
+    pub(crate) untagged: Vec<ActorId>,
     /// The actors whose life in quarantine has ended.
     pub(crate) outlived_quarantine: BTreeSet<Address>,
     pub(crate) moves: Vec<MoveStatus>,
@@ -169,6 +171,7 @@ impl Survey {
         self.awaits_log |= other.awaits_log;
         self.waking += other.waking;
         self.unreadable_objects.extend(other.unreadable_objects);
+        self.untagged.extend(other.untagged);
         self.outlived_quarantine.extend(other.outlived_quarantine);
         self.moves.extend(other.moves);
         self.parked_move = self.parked_move.or(other.parked_move);

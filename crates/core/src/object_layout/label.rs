@@ -85,6 +85,10 @@ impl Taggings {
         self.all.iter().copied().find(|(it, _)| it.kind == kind)
     }
 
+    pub(crate) fn classes(&self) -> impl Iterator<Item = Class> {
+        self.all.iter().map(|(_, class)| *class)
+    }
+
     /// The class of an actor whose tags this build can't derive. The next build tries again.
     pub(crate) fn failed(&self, class: Class) -> Class {
         Class { rules: self.build, ..class }

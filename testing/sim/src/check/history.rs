@@ -151,6 +151,8 @@ pub(crate) struct History {
     pub(crate) deed_of_joins: Option<crate::game::Deed>,
     /// Whether a client's absence or leave gives a state that can't be saved. Only stories set this.
     pub(crate) absences_spoil: bool,
+    /// In a story, whether the newer game fails to derive any tags.
+    pub(crate) release_spoils_tags: bool,
     /// Whether all that could run by itself has had the time to.
     pub(crate) is_at_rest: bool,
     /// The actors at which the operator has had parked inputs retried.

@@ -57,6 +57,38 @@ fn a_sleeper_gets_the_tags_of_a_release_and_of_its_rollback_without_waking() {
 }
 
 #[test]
+fn status_names_a_sleeper_whose_tags_a_release_has_spoiled_until_the_rollback() {
+    let is_named = |world: &mut World| -> Result<bool, Violation> {
+        let mut is_named = false;
+        for host in world.running() {
+            let status = world.status(host)?;
+            let advice = format!("decant actor show {}", status.address_key.id_of(&address(SAVED)));
+            is_named |= status.warnings.iter().any(|it| it.contains(&advice));
+        }
+        Ok(is_named)
+    };
+    tell_with(
+        |plan| plan.has_tags = true,
+        |world| {
+            world.place(SAVED, HOME)?;
+            world.put_to_bed(SAVED)?;
+            world.history().release_spoils_tags = true;
+            upgrade(world, HOME)?;
+            world.place(SAVED, HOME)?;
+            world.run_for(2 * SECOND)?;
+            ensure!(is_named(world)?, Queries, "no status names the sleeper");
+            world.go_back(SECOND)?;
+            world.run_for(2 * SECOND)?;
+            world.wait_until("the old game doesn't take over", World::unrest)?;
+            world.require_tags_of("1")?;
+            ensure!(!is_named(world)?, Queries, "a status still names the sleeper");
+            world.history().release_spoils_tags = false;
+            world.come_forward_again()
+        },
+    );
+}
+
+#[test]
 fn a_sleepers_tags_count_in_the_budget_of_the_node_that_has_it() {
     tell_with(
         |plan| plan.has_tags = true,

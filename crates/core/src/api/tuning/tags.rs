@@ -21,7 +21,9 @@ pub(crate) const FIND_WIDTH: usize = 8;
 /// How many queries a node has under way.
 pub(crate) const FINDS_AT_ONCE: usize = 4096;
 /// A host answers once it has taken so many steps through its index, or has so many bytes. Its turns wait meanwhile.
-pub(crate) const FIND_EFFORT: (usize, usize) = (2000, 64 << 10);
+pub(crate) const FIND_EFFORT: (usize, usize) = (64_000, 64 << 10);
+/// A search from the root of the index costs about as much as so many steps to the next actor.
+pub(crate) const STEPS_OF_A_LEAP: usize = 16;
 /// What an actor in the index counts for besides its tags' bytes, and what each of its tags adds.
 pub(crate) const INDEXED_BYTES: (u64, u64) = (200, 40);
 /// How many sleepers get new labels together, and how many stored bytes those may have.

@@ -3,11 +3,12 @@
 //! A sleeper's label comes with its row of the catalog, and an awake actor's from its visits. So the index follows
 //! moves, recoveries and restores without any step of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_set};
+use std::iter::Peekable;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::api::tuning::tags::INDEXED_BYTES;
+use crate::api::tuning::tags::{INDEXED_BYTES, STEPS_OF_A_LEAP};
 use crate::context::{Budget, Context};
 use crate::ids::{ActorId, Range};
 use crate::log::ChunkNumber;
@@ -16,11 +17,14 @@ use crate::object_layout::{Class, Label, Taggings};
 /// A hash of a class, or of one of its tags.
 pub(in crate::host) type Term = u64;
 
+/// A term, and an actor that has it. The id is in halves, which need no padding.
+type Posting = (Term, [u64; 2]);
+
 pub(in crate::host) struct Index {
     pub(in crate::host) taggings: Taggings,
     labels: BTreeMap<ActorId, Label>,
-    /// Each term of each label. An id is in halves, which need no padding.
-    postings: BTreeSet<(Term, [u64; 2])>,
+    /// Each term of each label.
+    postings: BTreeSet<Posting>,
     /// The labels of shards that have left. Their postings are yet to be removed, which takes long.
     dropped: Vec<(ActorId, Label)>,
     /// The awake actors that may have another label than this knows, until their next visit ends.
@@ -41,6 +45,10 @@ fn terms_of(label: Option<&Label>) -> Vec<Term> {
 
 fn halves(id: ActorId) -> [u64; 2] {
     [(id.0 >> 64) as u64, id.0 as u64]
+}
+
+fn id_of((_, [high, low]): &Posting) -> ActorId {
+    ActorId(u128::from(*high) << 64 | u128::from(*low))
 }
 
 impl Index {
@@ -120,10 +128,66 @@ impl Index {
         self.in_doubt.range(range.ids()).copied()
     }
 
-    /// The first actor in `range` that may have this term.
-    pub(in crate::host) fn first_with(&self, term: Term, range: Range) -> Option<ActorId> {
-        let mut within =
-            self.postings.range((term, halves(range.first))..=(term, halves(range.last)));
-        within.next().map(|(_, [high, low])| ActorId(u128::from(*high) << 64 | u128::from(*low)))
+    /// The actors in `range` that may have this term.
+    pub(in crate::host) fn with(&self, term: Term, range: Range) -> Cursor<'_> {
+        Cursor::new(&self.postings, term, range)
+    }
+
+    /// The actors in `range` whose tags this build can't derive.
+    pub(in crate::host) fn untagged(&self, class: Class, range: Range) -> Cursor<'_> {
+        self.with(self.taggings.failed(class).as_number(), range)
+    }
+}
+
+/// A place among the actors of one term. It only goes forward.
+pub(in crate::host) struct Cursor<'a> {
+    postings: &'a BTreeSet<Posting>,
+    term: Term,
+    last: ActorId,
+    rest: Peekable<btree_set::Range<'a, Posting>>,
+}
+
+impl<'a> Cursor<'a> {
+    fn new(postings: &'a BTreeSet<Posting>, term: Term, Range { first, last }: Range) -> Self {
+        let rest = postings.range((term, halves(first))..=(term, halves(last))).peekable();
+        Self { postings, term, last, rest }
+    }
+
+    /// Goes to the first actor from `first` on, and says how many steps that took. It walks to one that is near,
+    /// as those of two common tags are to each other, and leaps to any other.
+    pub(in crate::host) fn seek(&mut self, first: ActorId) -> (Option<ActorId>, usize) {
+        let mut steps = 1;
+        while self.rest.next_if(|(_, id)| *id < halves(first)).is_some() {
+            steps += 1;
+            if steps == STEPS_OF_A_LEAP {
+                *self = Self::new(self.postings, self.term, Range { first, last: self.last });
+                steps += STEPS_OF_A_LEAP;
+            }
+        }
+        (self.rest.peek().map(|it| id_of(it)), steps)
+    }
+}
+
+impl Iterator for Cursor<'_> {
+    type Item = ActorId;
+
+    fn next(&mut self) -> Option<ActorId> {
+        self.rest.next().map(id_of)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_walks_to_a_near_actor_and_leaps_to_a_far_one() {
+        let even = |term| (0..10_000).map(move |it| (term, halves(ActorId(2 * it))));
+        let postings = BTreeSet::from_iter((0..3).flat_map(even));
+        let mut cursor = Cursor::new(&postings, 1, Range { last: ActorId(19_000), ..Range::ALL });
+        let mut seek = |first| cursor.seek(ActorId(first));
+        assert_eq!([seek(3), seek(4)], [(Some(ActorId(4)), 3), (Some(ActorId(4)), 1)]);
+        assert_eq!(seek(18_999), (Some(ActorId(19_000)), 2 * STEPS_OF_A_LEAP));
+        assert_eq!(cursor.collect::<Vec<_>>(), [ActorId(19_000)]);
     }
 }
