@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use decant_admin::{Client, ClientError};
-use decant_core::api::operator::{ClusterStatus, DrainStatus, MemberStatus, Standing};
+use decant_core::api::operator::{ClusterStatus, DrainStatus, MemberStatus, Refusal, Standing};
 use decant_core::api::{config::Identity, tuning::Tuning};
 use futures_util::future::try_join_all;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
@@ -18,7 +18,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a draining node may be silent before the command gives it up.
+/// How long a node may be silent, or not ready, before the command gives it up.
 const MOST_SILENCE: Duration = Duration::from_secs(10);
 /// How long past the deadline the command waits, unless it is told otherwise.
 const OVERTIME: Duration = Duration::from_secs(30);
@@ -259,10 +259,37 @@ pub(crate) struct Uncordon {
 impl Uncordon {
     pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
         for node in &self.nodes {
-            cluster.entry.uncordon(node).await?;
+            once_ready(MOST_SILENCE, async || cluster.entry.uncordon(node).await).await?;
         }
         let text = || format!("Uncordoned {}.", self.nodes.join(" "));
         output.result(&json!({ "uncordoned": self.nodes }), text);
         Ok(())
     }
+}
+
+/// Others list a new run before it knows that it has joined, and what time it is. Until then it refuses orders.
+pub(crate) async fn once_ready(
+    limit: Duration,
+    order: impl AsyncFn() -> Result<(), ClientError>,
+) -> Result<(), ClientError> {
+    let started = Instant::now();
+    loop {
+        match order().await {
+            Err(ClientError::Refused(Refusal::NotReady)) if started.elapsed() < limit => {
+                tokio::time::sleep(POLL_INTERVAL).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_has_only_just_joined_gets_its_order_again() {
+    let outcome = async |limit, first: Refusal| {
+        let answers = std::cell::RefCell::new(vec![Ok(()), Err(first.into())]);
+        once_ready(limit, async || answers.borrow_mut().pop().unwrap()).await
+    };
+    assert!(outcome(Duration::MAX, Refusal::NotReady).await.is_ok());
+    assert!(outcome(Duration::ZERO, Refusal::NotReady).await.is_err());
+    assert!(outcome(Duration::MAX, Refusal::DiskFailed).await.is_err());
 }

@@ -11,9 +11,9 @@ use std::{
 };
 
 use clap::{Args, builder::NonEmptyStringValueParser};
-use decant_admin::{ClientError, Fleet};
+use decant_admin::Fleet;
 use decant_core::api::actors::{SEE_PARKED, SEE_TOP};
-use decant_core::api::operator::{Health, Refusal};
+use decant_core::api::operator::Health;
 use decant_core::api::{config::Identity, operator::Standing};
 use decant_core::{api::front::FrontStatus, ids::NodeId};
 use futures_util::future::join_all;
@@ -216,7 +216,7 @@ impl Roll {
         };
         for node in &cordoned {
             let client = cluster.entry.at(&node.admin_address);
-            once_ready(*self.timeout, async || client.uncordon(&node.name).await).await?;
+            drain::once_ready(*self.timeout, async || client.uncordon(&node.name).await).await?;
         }
         let returned = self.wait(cluster, &what, |now| {
             check_bystanders(before, now, names)?;
@@ -312,22 +312,6 @@ impl Roll {
     }
 }
 
-/// Others list a new run before it knows that it has joined, and what time it is. Until then it refuses orders.
-async fn once_ready(
-    limit: Duration,
-    order: impl AsyncFn() -> Result<(), ClientError>,
-) -> Result<(), ClientError> {
-    let started = Instant::now();
-    loop {
-        match order().await {
-            Err(ClientError::Refused(Refusal::NotReady)) if started.elapsed() < limit => {
-                sleep(POLL_INTERVAL).await
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
 /// The run that has followed `old`, and whether it has kept the roll's cordon, as a supervised node
 /// does. One that has only restarted itself doesn't count, since the command may yet end it.
 fn next_run<'a>(old: &Identity, fleet: &'a Fleet) -> Option<(&'a Identity, bool)> {
@@ -374,15 +358,4 @@ fn a_problem_of_a_node_that_has_joined_meanwhile_holds_a_roll_up() {
     let now = Fleet { problems: vec![problem], ..before.clone() };
     assert!(check_bystanders(&before, &now, &["n1".into()]).is_err());
     assert!(check_bystanders(&before, &now, &["new".into()]).is_ok());
-}
-
-#[tokio::test]
-async fn a_node_that_has_only_just_joined_gets_its_order_again() {
-    let outcome = async |limit, first: Refusal| {
-        let answers = RefCell::new(vec![Ok(()), Err(first.into())]);
-        once_ready(limit, async || answers.borrow_mut().pop().unwrap()).await
-    };
-    assert!(outcome(Duration::MAX, Refusal::NotReady).await.is_ok());
-    assert!(outcome(Duration::ZERO, Refusal::NotReady).await.is_err());
-    assert!(outcome(Duration::MAX, Refusal::DiskFailed).await.is_err());
 }
