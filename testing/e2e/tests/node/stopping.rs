@@ -113,18 +113,28 @@ fn a_full_disk_is_named_and_the_cluster_works_around_it() {
     restart_on_a_small_disk(&cluster, "n2");
     let actor = actor_on(&cluster, "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
+    // A message isn't logged, but its answer is. Small turns may fit into the files that the log already has.
+    let padders = Vec::from_iter((0..200).map(|key| format!("padder/{key}").parse().unwrap()));
+    let padder = cluster.locate(&padders).unwrap().into_iter().find(|it| it.node == "n2").unwrap();
+    let mut reader = RawClient::joined(&cluster, "n1", padder.actor.as_str());
     let (pid, folder) = (cluster.pid("n2").unwrap(), cluster.data_dir("n2"));
     let mut filler =
         fs::File::create(format!("/proc/{pid}/root{}/filler", folder.display())).unwrap();
-    let full = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
-    assert_eq!(full.kind(), io::ErrorKind::StorageFull);
 
     let (mut count, padding) = (0, "x".repeat(500_000));
     eventually("the node runs out of room", || {
+        // The filler also takes what the node frees, or a log that is trimmed in time could go on for ever.
+        let full = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+        assert_eq!(full.kind(), io::ErrorKind::StorageFull);
         count += 1;
         player.post(None, "add", &padding);
         assert_eq!(player.answer(), Ok(count));
-        cluster.log("n2").contains("No space left").then_some(())
+        reader.post(None, "pad", 500_000);
+        assert_eq!(reader.reply::<String>().map(|it| it.len()), Ok(500_000));
+        // It may first fail to make a spare file, and say so in the same words, while its newest file still has room.
+        let is_named =
+            |line: &str| line.contains("the disk failed") && line.contains("No space left");
+        cluster.log("n2").lines().any(is_named).then_some(())
     });
     eventually("no log counts on that disk", || {
         let members = cluster.overview().ok()?.members;
