@@ -95,3 +95,33 @@ Two whole runs in a row had failed, each in a test that passes when run alone. S
 The two failures that began this weren't seen again. Their causes were found by reading, and each has a unit test.
 
 **Left as it is.** `a_small_sick_node…` and `a_small_spot_notice…` each failed once at a load average of over 200, where quiet messages took 0.3 to 0.6 s. Both need a drain to end in time.
+
+## A full disk that didn't fail
+
+`a_full_disk_is_named_and_the_cluster_works_around_it` failed in one run of four, and we first took that for a node that doesn't leave its full disk. The node was right each time, and the test was wrong in three ways.
+
+| what the test did | why it failed | what it does now |
+| --- | --- | --- |
+| It sent large messages. | Messages aren't logged, so its small turns fitted into a spare file. | It asks for large answers. |
+| It stopped writing once the node's log said "No space left". | The node also says that when it can't make a spare file. Its newest file then still had room, so no write had failed, and it rightly stayed. | It writes until the node says that its disk has failed for want of space. |
+| It filled the disk once. | A log on a short disk is trimmed early, and could go round in the room that it freed. One run did so for 12 s. | It also fills what the node frees. |
+
+With the first change alone, 3 of 6 runs failed. With all three, 36 of 36 passed, six at once on a crowded machine, and the node was rid of its actor and its replicas in about a second at most.
+
+## Five minutes less
+
+With 2,900 tests, nextest took 1,484 s on 32 cores, and the checks after it 60 s more. We replayed its queue with the times of that run. The replay gave 1,475 s for the old order. The gains below are from that replay, unless they say otherwise.
+
+| change | gain |
+| --- | --- |
+| The longest stories start early, two at a time, in the two slots that ten clusters leave. One story of 270 s had ended the run alone. The other tests that only compute run first, in 121 s. | 237 s for both |
+| The examples in comments run beside those tests, and no longer after all others. | The last step takes 29 s, and not 60. |
+| The report keeps nothing of the stories that passed. It had 1.3 GB, which was written once and read three times. | Not timed |
+| The release before is built after today's tests, and so copies their dependencies. In a fresh clone it had built them all again. | Not timed |
+
+No cluster has fewer slots than before.
+
+**Mutants.** Each run now tries three, beside the builds. They are chosen by a checksum of core's source, so a commit always gets the same three, and a change to the documents can't bring up a mutant that has gone stale.
+Only those are chosen that a named test of the simulator finds, since noise can't change that verdict.
+
+**Left out.** The mended cases stay in `make known-issues`. They need a release build of several minutes, and they judge real processes by the clock, so a slow machine could fail them.

@@ -72,26 +72,33 @@ fn an_actor_gets_snapshots_while_it_is_copied() {
 /// The judge sees to it that the target goes on from the last turn, with its outputs.
 #[test]
 fn what_an_actor_does_in_the_turns_that_a_move_drops_reaches_the_target() {
+    do_each_deed_in_dropped_turns(RealTime(0));
+}
+
+#[test]
+fn what_an_actor_does_in_the_turns_that_a_move_drops_reaches_the_target_in_real_time() {
+    do_each_deed_in_dropped_turns(RealTime(1 << KEEPER));
+}
+
+fn do_each_deed_in_dropped_turns(real_time: RealTime) {
     let timer = Deed::Timer { ms: 5000, repeats: false };
     let letter = Deed::Tell(1, Deed::Push.into());
     for deed in [timer, letter, Deed::Effect, Deed::Panic, Deed::Hang, Deed::End] {
-        for real_time in [0, 1 << KEEPER] {
-            let plan = |plan: &mut Plan| {
-                slow_link(plan);
-                plan.real_time = RealTime(real_time);
-            };
-            tell_with(plan, |world| {
-                let seat = world.begin_a_slow_move()?;
-                world.overwrite(seat, 3 * SECOND / 2, "fenced")?;
-                world.send_from(seat, deed.clone())?;
-                world.run_for(SECOND / 5)?;
-                let seat = world.sit_at(1, KEEPER)?;
-                world.overwrite_until(seat, "opened")?;
-                world.ask(seat, Deed::Nothing)?;
-                world.mend_the_game()?;
-                world.lift_quarantines()
-            });
-        }
+        let plan = |plan: &mut Plan| {
+            slow_link(plan);
+            plan.real_time = real_time;
+        };
+        tell_with(plan, |world| {
+            let seat = world.begin_a_slow_move()?;
+            world.overwrite(seat, 3 * SECOND / 2, "fenced")?;
+            world.send_from(seat, deed.clone())?;
+            world.run_for(SECOND / 5)?;
+            let seat = world.sit_at(1, KEEPER)?;
+            world.overwrite_until(seat, "opened")?;
+            world.ask(seat, Deed::Nothing)?;
+            world.mend_the_game()?;
+            world.lift_quarantines()
+        });
     }
 }
 
