@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { HttpClients } from "../rig/http.js";
-import { command, until } from "../rig/machines.js";
+import { command, SERVER_CORES, until } from "../rig/machines.js";
 import { startStore } from "../rig/store.js";
 
 // The programs themselves, since a signal would stop at the scripts that npm wraps around them.
@@ -29,6 +29,8 @@ export async function start(machines, nodes) {
       disable-telemetry = true
       # Nobody will look into a finished call, so Restate need not keep its steps.
       default-journal-retention = "0s"
+      # Five servers share the cores, and by default each starts a thread for every core.
+      default-thread-pool-size = ${Math.ceil(SERVER_CORES / nodes.length)}
       listen-mode = "tcp"
       log-format = "compact"
       log-disable-ansi-codes = true
