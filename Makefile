@@ -92,7 +92,7 @@ demo:
 	$(MAKE) examples/arcade/web/dist/built
 	cargo run --release --locked --package arcade --example demo
 
-# Writes the tables of docs/benchmarks.md, also if a run fails. `FIGURES="drain-one --runs 1"` chooses less.
+# Writes the tables of docs/benchmarks.md and testing/figures/tables.md, also if a run fails. `FIGURES="drain-one --runs 1"` chooses less.
 figures: build
 	target/release/decant-lab figures run $(FIGURES); ran=$$?; target/release/decant-lab figures write && exit $$ran
 

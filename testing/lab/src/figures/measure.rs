@@ -27,6 +27,10 @@ const MEASURES: &[Measure] = &[
         Some(main_number(it)? - it["quiet"]["worst_delay_p99_ms"].as_f64()?)
     }),
     less("drain", "slowest drain, s", |it| it["drains"]["slowest_s"].as_f64()),
+    less("move", "slowest move, s", |it| {
+        let events = it["drains"]["events"].as_array()?.iter();
+        events.filter_map(|event| event["slowest_s"].as_f64()).reduce(f64::max)
+    }),
     less("p50", "quiet median, ms", |it| it["quiet"]["p50_ms"].as_f64()),
     less("p99", "quiet p99, ms", |it| it["quiet"]["p99_ms"].as_f64()),
     more("rate", "messages a second", rate),
@@ -45,6 +49,9 @@ const MEASURES: &[Measure] = &[
     less("second", "worst wait after the second, s", |it| wait_after_fault(it, 1)),
     less("unfair", "worst wait, as a multiple of the median", |it| {
         Some(worst_in_faults_ms(it)? / it["faults"]["p50_ms"].as_f64()?)
+    }),
+    more("answers", "answers a second while CPU time is short", |it| {
+        it["faults"]["squeezes"][0]["answers_per_s"].as_f64()
     }),
     less("normal", "until the p99 stays under 100 ms, s", until_normal),
     less("start", "start of the cluster, s", |it| it["cluster"]["start_s"].as_f64()),

@@ -1,4 +1,4 @@
-//! `decant-lab figures`: runs the timed workloads, and writes the tables of `docs/benchmarks.md`.
+//! `decant-lab figures`: runs the timed workloads, and writes their tables into the pages.
 //!
 //! The `catalog` says what runs, with which goals. The `runner` turns each run's report into a
 //! `line` of results, by way of each `measure`. The `page` is made from those lines alone, so it
@@ -22,6 +22,8 @@ use clap::{Args, Subcommand};
 
 use self::catalog::Catalog;
 
+const PAGES: [&str; 2] = ["docs/benchmarks.md", "testing/figures/tables.md"];
+
 /// The arguments of `decant-lab figures`. The default paths suit the root of a checkout.
 #[derive(Debug, Args)]
 pub struct Options {
@@ -39,11 +41,11 @@ pub struct Options {
 enum Step {
     /// Runs benchmarks. Prints a line for each run, and adds it to the results.
     Run(runner::Options),
-    /// Writes the results into a page, between its markers.
+    /// Writes the results into the pages, between their markers.
     Write {
-        /// The page.
-        #[arg(default_value = "docs/benchmarks.md")]
-        page: PathBuf,
+        /// Together they have a marker for each table.
+        #[arg(default_values = PAGES)]
+        pages: Vec<PathBuf>,
     },
 }
 
@@ -52,10 +54,14 @@ pub fn carry_out(options: &Options) -> Result<bool> {
     let catalog = read(&options.catalog, Catalog::parse)?;
     match &options.step {
         Step::Run(run) => runner::run(&catalog, run, &options.results),
-        Step::Write { page } => {
+        Step::Write { pages } => {
             let lines = read(&options.results, line::parse_all)?;
-            let text = read(page, |text| page::fill(text, &catalog, &lines))?;
-            fs::write(page, text).with_context(|| format!("writing {}", page.display()))?;
+            let texts = pages.iter().map(|page| read(page, |text| Ok(text.to_owned())));
+            let mut texts = texts.collect::<Result<Vec<_>>>()?;
+            page::fill(&mut texts, &catalog, &lines)?;
+            for (page, text) in pages.iter().zip(texts) {
+                fs::write(page, text).with_context(|| format!("writing {}", page.display()))?;
+            }
             Ok(true)
         }
     }

@@ -1,4 +1,4 @@
-//! Makes the tables, and puts each between its markers in a page.
+//! Makes the tables, and puts each between its markers, in the page that has them.
 
 use anyhow::{Context, Result, ensure};
 
@@ -18,24 +18,24 @@ const HEAD: &str = "| benchmark | figure | each run | worst | goal | verdict |\n
 const NOISE: [(&str, &str, f64); 2] =
     [(STOLEN, "cores that the host took away", 0.5), (LAG.key, LAG.title, 5.0)];
 
-pub(super) fn fill(page: &str, catalog: &Catalog, lines: &[Line]) -> Result<String> {
+pub(super) fn fill(pages: &mut [String], catalog: &Catalog, lines: &[Line]) -> Result<()> {
     for Line { benchmark, .. } in lines {
         let is_known = catalog.benchmarks.iter().any(|it| it.name == *benchmark);
         ensure!(is_known, "the results have `{benchmark}`, which the catalog lacks");
     }
     let mut names: Vec<_> = catalog.benchmarks.iter().map(|it| &it.table).collect();
     names.dedup();
-    let mut page = page.to_owned();
     for name in names {
         let marker = format!("{START}{name} -->");
-        let from = page.find(&marker).with_context(|| format!("it lacks `{marker}`"))?;
+        let found = pages.iter_mut().find_map(|page| Some((page.find(&marker)?, page)));
+        let (from, page) = found.with_context(|| format!("every page lacks `{marker}`"))?;
         let from = from + marker.len();
         let length = page[from..].find(END).filter(|end| !page[from..][..*end].contains(START));
-        let length = length.with_context(|| format!("it lacks `{END}` after `{marker}`"))?;
+        let length = length.with_context(|| format!("a page lacks `{END}` after `{marker}`"))?;
         let benchmarks = catalog.benchmarks.iter().filter(|it| it.table == *name);
         page.replace_range(from..from + length, &table(benchmarks, lines));
     }
-    Ok(page)
+    Ok(())
 }
 
 fn table<'a>(benchmarks: impl Iterator<Item = &'a Benchmark>, lines: &[Line]) -> String {

@@ -4,6 +4,7 @@ use anyhow::Result;
 use serde_json::json;
 
 use super::{
+    PAGES,
     catalog::Catalog,
     line::{self, Line, Verdict},
     measure::Measure,
@@ -30,7 +31,9 @@ figures = ["main <= 10"]
 const PAGE: &str = "before\n<!-- figures: drains -->\nstale\n<!-- end of figures -->\nafter\n";
 
 fn fill(page: &str, results: &str) -> Result<String> {
-    page::fill(page, &Catalog::parse(CATALOG)?, &line::parse_all(results)?)
+    let mut pages = [String::new(), page.into()];
+    page::fill(&mut pages, &Catalog::parse(CATALOG)?, &line::parse_all(results)?)?;
+    Ok(pages.concat())
 }
 
 #[track_caller]
@@ -160,9 +163,10 @@ fn each_benchmark_of_the_catalog_has_a_valid_workload() {
 }
 
 #[test]
-fn the_page_of_benchmarks_shows_the_results() {
+fn the_pages_of_benchmarks_show_the_results() {
     let catalog = Catalog::parse(&in_checkout("testing/figures/benchmarks.toml")).unwrap();
     let lines = line::parse_all(&in_checkout("testing/figures/results.txt")).unwrap();
-    let page = in_checkout("docs/benchmarks.md");
-    assert!(page::fill(&page, &catalog, &lines).unwrap() == page, "run `decant-lab figures write`");
+    let mut pages = PAGES.map(in_checkout);
+    page::fill(&mut pages, &catalog, &lines).unwrap();
+    assert!(pages == PAGES.map(in_checkout), "run `decant-lab figures write`");
 }
