@@ -2,7 +2,7 @@
 
 *Superseded. [The benchmarks](../docs/benchmarks.md) have the present figures.*
 
-This is the page of benchmarks as it stood at 06a217cc, before [a command wrote it](figures.md). Its [first tables](#at-6cfe74cc) are the newest.
+This is the page of benchmarks as it stood at 06a217cc, before [a command wrote it](figures.md). Its [first tables](#at-6cfe74cc) are its newest, and [the last section](#the-last-figures-before-partitions) has later runs.
 This list and the other sections are from before the present states and flow control.
 
 - While one of 8 nodes was emptied under 61,600 messages a second, 99% of the affected players never waited over 20 ms in two runs, or
@@ -279,3 +279,49 @@ figure was 114, 188 and 55 ms. The goal of at most twice the figure with doors i
 
 On the slower machine, **all three runs failed**. HAProxy's share of the cores overloaded it before the drain began, with a quiet p99 of 0.6 to 2.4 s. From 2,000 to 4,600 clients
 resumed, and in two runs about 1,500 had not handed over after 90 s. We have not found out why they didn't.
+
+## The last figures before partitions
+
+These are each benchmark's last lines of results from before [the redesign](where-the-time-goes.md), on 32 cores of AMD EPYC. `testing/lab/src/figures/measure.rs` has each key's meaning and unit.
+`drain-one` and `busy-rooms` then ran with an S3 server.
+
+```text
+audience 72af2051 ok main=78.9 lag=1.51 stolen=0.01 seed=8101
+big-nodes 72af2051 ok main=3310 drain=11.7 rate=197995 lag=1.96 stolen=0.03 seed=8101
+broadcasts 62632347 ok cpu=12688 p99=12.5 lag=0.89 stolen=0
+busy-rooms bcc2ff1c ok main=99.5 p99=26.3 lag=0.4 stolen=0.01 seed=8107
+busy-rooms bcc2ff1c ok main=115 p99=30.1 lag=0.44 stolen=0.03 seed=8109
+busy-rooms bcc2ff1c ok main=92.1 p99=30 lag=0.42 stolen=0.02 seed=8110
+cold-start-400 62632347 ok start=19.3 watch=1418856 lag=0.51 stolen=0.06
+directory-outage 62632347 ok main=87.7 lag=0.41 stolen=0.02
+double-without-doors 62632347 ok share=1 lag=0.31 stolen=0.01
+drain-one bcc2ff1c ok main=21 rise=4.93 drain=3.75 p50=5.2 cpu=173 bytes=1152 rate=61647 mb=303 lag=0.38 stolen=0.01 seed=8107
+drain-one bcc2ff1c ok main=19.8 rise=3.29 drain=3.69 p50=5.21 cpu=175 bytes=1133 rate=61653 mb=304 lag=0.38 stolen=0.01 seed=8108
+drain-one bcc2ff1c ok main=52.8 rise=30.5 drain=3.79 p50=5.63 cpu=185 bytes=1135 rate=61605 mb=295 lag=1.13 stolen=1.9 seed=8109
+drain-one-apart 62632347 ok main=19.5 rise=2.46 p50=5.28 cpu=178 lag=0.35 stolen=0.04
+drain-one-front bcc2ff1c ok main=62.8 cpu=233 lag=1.15 stolen=0.49 seed=8109
+failover bcc2ff1c ok first=0.65 second=2.36 lag=0.36 stolen=0.01 seed=8110
+fleet-1000 e0fdf6fe FAILED:no_report stolen=0.02
+fleet-200 04618f2a FAILED:238_reconnects,_the_event_at_15_s_failed:_the_drain_of_n47_took_over_90s:_Some((Some(DrainStatus main=177888 drain=91.1 read=5025 lag=40 stolen=0.99
+giants 62632347 ok main=9.36 drain=3.25 lag=0.35 stolen=0
+heavy-state bcc2ff1c ok main=17 drain=2.63 fault=1.27 cpu=294 lag=0.43 stolen=0.01 seed=8105
+heavy-state bcc2ff1c ok main=24.9 drain=3.39 fault=1.3 cpu=294 lag=0.45 stolen=0.01 seed=8107
+heavy-state bcc2ff1c ok main=99.9 drain=4.31 fault=1.45 cpu=322 lag=0.49 stolen=0.3 seed=8109
+idle-players 72af2051 ok player=11965 lag=0 stolen=0 seed=8101
+logins 72af2051 ok logins=7854 lag=0.45 stolen=0 seed=8101
+one-node 62632347 ok rate=200463 p99=110 cores=11.6 lag=2.31 stolen=0.89
+one-room 62632347 ok rate=120144 p99=15.5 lag=0.7 stolen=0.02
+overload-300 bcc2ff1c ok drain=9.18 main=33074 lag=0.47 stolen=0.01 seed=8109
+quarter-200 62632347 ok main=36.9 drain=3.27 watch=54669 lag=0.44 stolen=0.2
+release 3d5ad915 ok main=29.5 drain=4.67 lag=0.39 stolen=0.01
+restart-99 62632347 ok fault=4.58 lag=0.67 stolen=0.02
+shooter bcc2ff1c ok main=32.6 p50=2.24 cpu=197 lag=0.67 stolen=0.06 seed=8109
+sick-node 04618f2a ok fault=20.4 lag=0.46 stolen=0.2
+spot-notice-front 62632347 ok main=29.6 drain=2.97 lag=0.76 stolen=0.03
+starved 04618f2a ok drain=21.2 lag=0.53 stolen=0.01
+starved-rooms bcc2ff1c ok unfair=3.63 fault=0.57 lag=0.57 stolen=0 seed=8109
+storm 62632347 ok normal=1.4 lag=0.67 stolen=0.04
+zone-lost bcc2ff1c ok fault=0.96 lag=0.38 stolen=0.13 seed=8109
+zone-lost-198 e0fdf6fe ok fault=1.05 lag=1.49 stolen=0.02
+zone-lost-in-a-drain 62632347 ok fault=1.14 drain=3.03 lag=0.51 stolen=0.35
+```

@@ -93,3 +93,31 @@ At thirty times the rig failed by itself, and Pekko left messages unanswered. We
 
 The busy machine gave another order than the quiet one, so its figures are good only for rehearsing. We had suspected that one of the processes of Restate's service got
 most of the calls. That was wrong: the six used 27 to 41 s of CPU time each. The load for a removal and a kill is Restate's carried rate, rounded down to 2,500.
+
+## Is the setup fair to Restate?
+
+Its changelog for 1.2 gives 23,131 requests a second on three nodes, with a p99 of 40 ms. We measure about 7,000. Its servers and its service fill our 16 cores, so we looked for a setting that wastes them.
+Each of these is one run, flat out.
+
+| change | answers a second |
+| --- | --- |
+| none | 6,656 |
+| 4 threads for each server, in place of 16 | 7,783 |
+| that, and 5 partitions in place of 24 | 6,222 |
+| that, and 10 partitions | 7,425 |
+| 4 threads, 10,000 invocations at once, and 8 GiB for RocksDB | 7,265 |
+| 4 threads, and no idempotency keys | 6,469 |
+
+We kept the four threads. The three full runs then gave 6,550, 7,169 and 7,460, so that gain is 8% at most, and within the spread. We had expected the idempotency keys to cost much, and they cost nothing that shows.
+The published figure is 7,700 for each of its nodes, which is about what our one machine gives. We did not confirm the size of those nodes.
+
+## After the redesign
+
+| medians | at bc32ce5e and a0b3bcc4, one run | at 583319b2, three runs |
+| --- | --- | --- |
+| flat out: answers a second; CPU time for a message | 183,000; 52 µs | 167,800; 74 µs |
+| at 2,500 a second: median; p99 | 2.0; 3.4 ms | 3.0; 4.8 ms |
+| CPU time for a message there | 958 µs | 781 µs |
+| a removal's main number | 5.8 ms | 7.9 ms |
+
+**Decant got slower here.** Pekko's median stayed at about 3 ms, so the machine is not the cause. A light message is cheaper and waits a millisecond longer, and at the top rate a message costs 40% more. These runs don't say which change did that.

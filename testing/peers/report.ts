@@ -1,5 +1,5 @@
 // Prints the tables from one result on each line, and draws the picture: `node report.ts RESULTS PICTURE [PAGE]`.
-// With PAGE, which is docs/peers.md, the tables replace what stands between its markers.
+// With PAGE, which is the README.md beside this file, the tables replace what stands between its markers.
 
 import fs from "node:fs";
 import { quantile, sum } from "./rig/figures.js";
