@@ -56,6 +56,8 @@ pub(crate) struct PacedDrain {
     pub(crate) is_emptying: bool,
     /// Whether its players wait long whatever the pace, so that a gentle one would only draw that out.
     pub(crate) is_overloaded: bool,
+    /// Whether the node empties itself for being sick.
+    pub(crate) is_sick: bool,
     /// How many nodes drain, and how many take what they give.
     pub(crate) drains: usize,
     pub(crate) targets: usize,
@@ -84,6 +86,7 @@ struct State {
     /// Whether the floors were last set for a deadline that was still ahead.
     is_timed: bool,
     is_draining: bool,
+    is_sick: bool,
     /// How long the clients of this drain take at their top pace.
     time_for_clients: Duration,
     longest_time: Duration,
@@ -106,6 +109,7 @@ impl Pace {
             sharers: 1.0,
             is_timed: false,
             is_draining: false,
+            is_sick: false,
             time_for_clients: Duration::ZERO,
             longest_time: Duration::MAX,
             copied_bytes: 0,
@@ -152,7 +156,9 @@ impl Pace {
 
     /// How much of this work may be done in a second just now.
     pub(crate) fn rate(&self, work: Work, urgency: Urgency) -> f64 {
-        let State { ref buckets, halvings, sharers, .. } = *self.lock();
+        let State { ref buckets, halvings, sharers, is_sick, .. } = *self.lock();
+        // A sick node's pressure never falls, so it would wait after each move, however little that carries.
+        let halvings = if is_sick && work == Work::Shards { 0 } else { halvings };
         let Bucket { top, floor, .. } = buckets[work as usize];
         let gentle = |halvings: u32| top / f64::from(1 << halvings);
         floor.max(match urgency {
@@ -241,7 +247,7 @@ impl State {
             (shards.top, bytes.top) = (0.0, 0.0);
             self.time_for_clients = Duration::from_secs_f64(left.clients as f64 / clients.top);
         }
-        self.is_draining = drain.is_some();
+        (self.is_draining, self.is_sick) = (drain.is_some(), drain.is_some_and(|it| it.is_sick));
         // Data that left long before the clients would end the drain no sooner, and only crowd its targets.
         let has_leisure =
             self.is_draining && hurried.is_none() && self.time_for_clients > QUICKEST_DRAIN;
@@ -283,7 +289,14 @@ mod tests {
     use super::*;
 
     fn one_of(drains: usize, deadline: Deadline) -> Option<PacedDrain> {
-        Some(PacedDrain { deadline, is_emptying: false, is_overloaded: false, drains, targets: 25 })
+        Some(PacedDrain {
+            deadline,
+            is_emptying: false,
+            is_overloaded: false,
+            is_sick: false,
+            drains,
+            targets: 25,
+        })
     }
 
     #[test]

@@ -6,7 +6,7 @@ use decant_core::api::config::Config;
 use decant_core::api::door::DoorId;
 use decant_core::api::operator::{Command, Health, NodeStatus};
 
-use super::stage::{SAVED, Seat, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell_with, tell_with_any_hosts};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::Deed;
@@ -477,19 +477,44 @@ fn a_node_whose_own_network_is_slow_keeps_its_replicas() {
     });
 }
 
-/// Its pressure never falls, so only its deadline sets the pace.
+/// How long the shards of the first node take to leave, once it is starved and has begun to empty itself.
+fn time_to_empty_itself(world: &mut World) -> Result<Micros, Violation> {
+    world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+    world.machines[0].slowness = Slowness { pass: 120 * MILLISECOND, ..STARVED };
+    world.await_health(0, Health::Emptying)?;
+    let began = world.now();
+    world.wait_until("the node keeps shards", |world| {
+        Ok((world.holdings(0)[1] > 0).then(String::new))
+    })?;
+    Ok(world.now() - began)
+}
+
+/// Its pressure never falls. Targets with several hosts take its shards in many small moves.
 #[test]
 fn a_starved_node_empties_itself_sooner_than_a_drain_is_planned() {
-    tell_with(gentle, |world| {
-        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
-        world.machines[0].slowness = Slowness { pass: 120 * MILLISECOND, ..STARVED };
-        world.await_health(0, Health::Emptying)?;
-        let began = world.now();
-        world.wait_until("the node keeps shards", |world| {
-            Ok((world.holdings(0)[1] > 0).then(String::new))
-        })?;
-        let took = world.now() - began;
+    tell_with_any_hosts(gentle, |world| {
+        let took = time_to_empty_itself(world)?;
         ensure!(took < 8 * SECOND, Progress, "it took {took} us");
+        Ok(())
+    });
+}
+
+/// Only its deadline sets the pace of those. At the least pace they would take over 30 s.
+#[test]
+fn a_starved_node_copies_large_states_sooner_than_a_drain_is_planned() {
+    let slow_copies = |plan: &mut Plan| {
+        gentle(plan);
+        plan.config.bulk_bytes_per_second = 1 << 20;
+    };
+    tell_with(slow_copies, |world| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+        for actor in [KEEPER, SAVED] {
+            world.place(actor, 0)?;
+            let seat = world.sit_at(1, actor)?;
+            world.ask(seat, Deed::Resize(4 << 20))?;
+        }
+        let took = time_to_empty_itself(world)?;
+        ensure!(took < 24 * SECOND, Progress, "it took {took} us");
         Ok(())
     });
 }
