@@ -222,13 +222,18 @@ impl Witness {
     }
 }
 
+/// If the plan has seats at all.
+pub(crate) fn has_seats(address: &Address) -> bool {
+    !address.key().ends_with(['3', '7'])
+}
+
 impl Game for Witness {
     fn is_real_time(&self, address: &Address) -> bool {
         self.real_time.has(address)
     }
 
     fn seats(&self, address: &Address) -> u8 {
-        if address.key().ends_with(['3', '7']) { 0 } else { self.seats }
+        if has_seats(address) { self.seats } else { 0 }
     }
 
     fn taggings(&self) -> Vec<decant_core::api::tags::Tagging> {

@@ -20,7 +20,7 @@ use self::plain::Plain;
 use self::shown::tells_of_a_rewind;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{ChannelLog, Heard, Verdict, ensure};
-use crate::game::{Deed, Note, Stamp};
+use crate::game::{Deed, Note, Stamp, has_seats};
 use crate::plan::Bottleneck;
 use crate::world::{BALANCER, FlowId, Happening, Trace, World};
 
@@ -191,6 +191,12 @@ impl World {
         }
     }
 
+    /// Whether it has ever joined an actor that has seats. Its node may not know yet that it has left.
+    pub(crate) fn may_have_a_seat(&self, player: usize) -> bool {
+        let mut logs = self.players.logs.iter().filter(|it| it.player == player);
+        self.plan.seats != [0; 2] && logs.any(|it| has_seats(&it.actor))
+    }
+
     pub(crate) fn excuse_absence(&mut self, player: usize) {
         self.players.all[player].troubled_at = self.now();
     }
@@ -260,10 +266,10 @@ impl World {
                 self.players.all[number].links.insert(link, connection);
             }
             Event::Hangup { link } => {
-                // A library follows a handover to its seat.
-                let mut flows = self.players.all[number].links.values();
-                let takes_seat =
-                    self.plan.seats != [0; 2] && flows.any(|it| self.was_asked_to_hand_over(*it));
+                // A library leaves the connection that sent it to its seat, once it has the next.
+                let links = &self.players.all[number].links;
+                let takes_seat = links.get(&link).is_some_and(|it| self.is_sent_to_a_seat(*it))
+                    && links.keys().any(|it| *it > link);
                 if let Some(connection) = self.players.all[number].links.remove(&link) {
                     self.write(connection, None);
                 }

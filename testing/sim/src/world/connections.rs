@@ -65,6 +65,8 @@ pub(super) struct Flow {
     grants: Grants,
     /// Whether its player was asked to hand over.
     hands_over: bool,
+    /// Whether that was for a seat each time, and not for a drain.
+    is_sent_to_a_seat: bool,
 }
 
 impl Flow {
@@ -192,6 +194,7 @@ impl World {
             delivered: BTreeMap::new(),
             grants: Grants::default(),
             hands_over: false,
+            is_sent_to_a_seat: false,
         });
         let delay = 3 * self.delay();
         self.agenda.after(delay, Happening::Upstream(self.flows.len() - 1));
@@ -392,6 +395,9 @@ impl World {
                     let last = self.flows[flow].delivered.insert(channel, seq);
                     ensure!(last < Some(seq), OnceInOrder, "{id:?} skips to {seq} after {last:?}");
                 }
+                if let DoorFrame::Handover { doors, .. } = &frame {
+                    self.note_handover(id, doors);
+                }
                 self.count_against_grants(flow, &frame)?;
                 self.flows[flow].written += 1;
                 self.send_down(flow, Some(frame));
@@ -433,13 +439,23 @@ impl World {
         Ok(())
     }
 
-    pub(crate) fn was_asked_to_hand_over(&self, id: FlowId) -> bool {
-        self.flows[id].hands_over
+    /// A seat is one URL, and a node that sends all its clients away takes no new ones.
+    fn note_handover(&mut self, id: ConnectionId, urls: &[String]) {
+        let Socket { flow, host, .. } = *self.socket(id);
+        let is_refusing = self.node_on(host).is_some_and(|node| self.refusing.contains(&node));
+        let is_seat =
+            urls.len() == 1 && !is_refusing && self.may_have_a_seat(self.flows[flow].player);
+        let flow = &mut self.flows[flow];
+        flow.is_sent_to_a_seat = is_seat && (flow.is_sent_to_a_seat || !flow.hands_over);
+        flow.hands_over = true;
+    }
+
+    pub(crate) fn is_sent_to_a_seat(&self, id: FlowId) -> bool {
+        self.flows[id].is_sent_to_a_seat
     }
 
     fn count_against_grants(&mut self, id: FlowId, frame: &DoorFrame) -> Verdict {
         let (flow, later) = self.flows[id..].split_first_mut().expect("it exists");
-        flow.hands_over |= matches!(frame, DoorFrame::Handover { .. });
         if flow.hands_over {
             let successors = later.iter_mut().filter(|it| it.player == flow.player);
             successors.for_each(|it| it.grants.note_acknowledgement(frame));
