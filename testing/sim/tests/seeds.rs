@@ -285,6 +285,13 @@ fn no_move_drain_or_absence_costs_a_whole_view() {
     assert_eq!(totals.covered.get("later whole views"), None);
 }
 
+/// Windows of 200 bytes carry less than these players cause. Their backlog grows, though it never stands still.
+#[test]
+#[should_panic(expected = "waited")]
+fn known_issue_no_player_waits_long_behind_tiny_pools() {
+    keeps_every_promise(4, |seed| Plan { seed, think: 20_000, ..Plan::of(7_304_195) });
+}
+
 /// A check proves nothing about what never happens.
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [
