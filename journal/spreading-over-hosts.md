@@ -21,7 +21,7 @@ And each host had the whole of many limits that are promised for the node.
 
 A shard used to follow its neighbour, to be merged with it, unless that host had two move units more than another. With eight hosts, two units are a host's whole share. Now only a shard that is smaller than a grain does so.
 
-**What it costs.** A drain of a node with few actors now has as many moves as that of a loaded one: sixteen, or 32 if the targets have eight hosts. A starved founder with four hosts and all ids emptied itself in 15 s, where the story allows 8.
+**What it costs.** A drain of a node with few actors now has as many moves as that of a loaded one: sixteen, or 32 if the targets have eight hosts. A starved founder with four hosts and all ids emptied itself in 15 s, where the story allows 8. That is [mended](#the-ten-traced).
 
 **What it doesn't do.** Actors that turn hot on one host stay together. A node of version 19 knows no grain, so what it gives during an upgrade can fill one host.
 `host_shares` in a node's status shows uneven hosts, and a drain of the node mends that. The piece of a group that version 19 has cut reaches its neighbour's host by way of another node, so on a lone node it may stay apart.
@@ -50,7 +50,32 @@ Once hosts had threads, 10 of 828 failed, with one seed each. One was a group th
 | Three of `planning`, and one each of `stops` and `sickness` | They count or time moves, of which there are more. |
 | A burst of idle actors, with `max_idle_bytes` at 0 | Each host keeps its last idle actor. |
 | Small turns that run together | A host that has lately run no turn doesn't wait for the next batch. |
-| The backlog of an owner with one worker | 331 messages waited at the owner, and the story allows 200. The quick lane isn't shared, which is the likely cause. |
+| The backlog of an owner with one worker | 331 messages waited at the owner, and the story allows 200. We blamed the quick lane, wrongly. |
+
+### The ten, traced
+
+At 583319b2 ten of 847 failed with four hosts, with two seeds each. One was a fault of the product. The other nine stories are unchanged, so they still fail with `STORY_HOSTS=4`.
+
+| story | with four hosts | cause |
+| --- | --- | --- |
+| A starved node empties itself | 14.9 s, where 8 are allowed | Each move costs the pace up to a move unit, and the pace of a node whose pressure never falls is its plan's: sixteen units in 15 s. One host made five moves, and four made sixteen. **Mended:** a sick node's usual two moves follow each other at once, and only its bytes are paced. The story now runs with one host and with four, and passes with eight. |
+| Three of `planning`, one of `stops` | 140, 156 and 108 moves, and 3,019 offers | Each host gets a shard of its own. All four are within four times their limits, and the first is exactly four times its count. |
+| Matches that come and go | 243 shards after four rounds, where 240 are allowed | Neighbours on two hosts aren't merged. After twelve rounds there were 282, and the last four had added 15. One host levels off at about 185. |
+| A burst of idle actors | None sleeps early | Each host keeps its last idle actor, and the one that is visited twice becomes a regular. |
+| Small turns that run together | One runs alone | Its host had run no turn for 10 s, so it took the log for idle. |
+| The backlog of an owner with one worker | 331 messages | Each host may have one visit out, and the simulator's workers never queue. So the node ran 155 turns a second in place of 60, caught up every 3 s, and its channels widened again. A real node has more workers than hosts. |
+| A busy match that has ended | No answer in 20 s | The new player's first three dials all drew the machine without power. One of 44 other seeds fails too. |
+
+Two other mends of the first were dropped. To plan a sick node's drain as an overloaded one's would make its floor fall with what is left, and so take longer. To charge less for a light shard would change every drain.
+
+**A node under a quota.** In the audit, a node with six hosts and a tenth of a core missed its drain's deadline. We drained one of four real nodes, with 750 rooms and 250 clients each, under a quota that began with the drain. The machine was crowded.
+
+| cores of the quota | one host, 12 moves | six hosts, 18 moves |
+| --- | --- | --- |
+| 0.06 | 21 s, 34 s | 40 s, 40 s |
+| 0.04 | over 60 s, with 18 moves called off | 48 s; over 60 s |
+
+So more hosts cost more moves, each of which waits for the plan's pace. But the point at which moves are called off is about the same. In both runs that passed 60 s, the thread for huge pages had 5 to 8% of the node's time.
 
 ## What wasn't worth it
 
