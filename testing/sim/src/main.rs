@@ -33,6 +33,9 @@ enum Command {
         /// Skip the seeds whose hosts get no threads.
         #[arg(long)]
         lent_hosts: bool,
+        /// Skip the seeds that have fewer than so many of these: groups, seats, pools, tags, several hosts.
+        #[arg(long, default_value_t = 0)]
+        features: usize,
     },
     /// Runs one seed, and prints what happens.
     Replay {
@@ -53,6 +56,12 @@ enum Command {
     },
 }
 
+fn features_of(plan: &Plan) -> usize {
+    let (has_seats, has_hosts) = (plan.seats != [0; 2], plan.config.tuning.hosts.count > 1);
+    let all = [plan.has_groups, has_seats, plan.pools.exist(), plan.has_tags, has_hosts];
+    all.into_iter().filter(|it| *it).count()
+}
+
 fn main() -> ExitCode {
     let (totals, failures) = match Command::parse() {
         Command::Sweep {
@@ -64,6 +73,7 @@ fn main() -> ExitCode {
             lasting,
             pools,
             lent_hosts,
+            features,
         } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             let is_wanted = |seed: &u64| {
@@ -72,6 +82,7 @@ fn main() -> ExitCode {
                     && (!lasting || !plan.lasting().is_empty())
                     && (!pools || plan.pools.exist())
                     && (!lent_hosts || plan.lends_hosts)
+                    && features_of(&plan) >= features
             };
             sweep(
                 (from..from + count).filter(is_wanted),
