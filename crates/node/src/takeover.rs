@@ -60,22 +60,43 @@ struct State<L: Loop> {
     jobs: u64,
     /// That count when the countdown began, and when that was.
     watched: Option<(u64, Instant)>,
-    /// A thread that waits for the loop.
-    spare: Option<mpsc::Sender<Box<L>>>,
+    spare: Spare<Box<L>>,
     outcome: Option<io::Result<Ended<L>>>,
+}
+
+/// The thread that picks the loop up next.
+enum Spare<L> {
+    Wanted,
+    Waiting(mpsc::Sender<L>),
+    /// The loop has ended. A thread that was left behind may end its job much later.
+    Unwanted,
+}
+
+impl<L> Spare<L> {
+    /// Makes the calling thread the spare, if one is wanted.
+    fn enlist(&mut self) -> Option<mpsc::Receiver<L>> {
+        let (spare, handed_over) = matches!(self, Self::Wanted).then(mpsc::channel)?;
+        *self = Self::Waiting(spare);
+        Some(handed_over)
+    }
+
+    fn dismiss(&mut self) {
+        *self = Self::Unwanted;
+    }
 }
 
 /// Runs the loop until it ends. The calling thread is the sentinel.
 pub(crate) fn run<L: Loop>(event_loop: L, commit_interval: Duration) -> io::Result<Ended<L>> {
     let (countdown, gap) = (Countdown::new()?, commit_interval.max(SHORTEST_GAP));
-    let state = State { put_down: None, jobs: 0, watched: None, spare: None, outcome: None };
+    let state =
+        State { put_down: None, jobs: 0, watched: None, spare: Spare::Wanted, outcome: None };
     let takeover = Arc::new(Takeover { state: state.into(), countdown, gap });
     takeover.spawn(Box::new(event_loop))?;
     loop {
         takeover.countdown.wait()?;
         let mut state = takeover.lock();
         if let Some(outcome) = state.outcome.take() {
-            state.spare = None;
+            state.spare.dismiss();
             return outcome;
         }
         let Some((jobs_before, _)) = state.watched.take_if(|(_, since)| since.elapsed() >= gap)
@@ -88,9 +109,11 @@ pub(crate) fn run<L: Loop>(event_loop: L, commit_interval: Duration) -> io::Resu
             continue;
         };
         event_loop.own_jobs().leave_behind(job);
-        match state.spare.take() {
-            Some(spare) => spare.send(event_loop).expect("the spare waits until it is taken"),
-            None => takeover.spawn(event_loop)?,
+        match std::mem::replace(&mut state.spare, Spare::Wanted) {
+            Spare::Waiting(spare) => {
+                spare.send(event_loop).expect("the spare waits until it is taken")
+            }
+            Spare::Wanted | Spare::Unwanted => takeover.spawn(event_loop)?,
         }
     }
 }
@@ -167,8 +190,7 @@ impl<L: Loop> Takeover<L> {
         let Some((mut event_loop, _)) = state.put_down.take_if(|_| is_mine) else {
             // A thread that the watchdog has given up must end.
             runner.inbox.post(Input::Event(Event::Done(done?)));
-            let (spare, handed_over) = state.spare.is_none().then(mpsc::channel)?;
-            state.spare = Some(spare);
+            let handed_over = state.spare.enlist()?;
             drop(state);
             let mut event_loop = handed_over.recv().ok()?;
             event_loop.own_jobs().until = None;
@@ -182,5 +204,20 @@ impl<L: Loop> Takeover<L> {
 
     fn lock(&self) -> MutexGuard<'_, State<L>> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_thread_waits_for_a_loop_that_has_ended() {
+        let mut spare = Spare::<()>::Wanted;
+        let early = spare.enlist().unwrap();
+        assert!(spare.enlist().is_none());
+        spare.dismiss();
+        assert_eq!(early.try_recv(), Err(mpsc::TryRecvError::Disconnected));
+        assert!(spare.enlist().is_none());
     }
 }
