@@ -38,6 +38,8 @@ namespace Decant.Protocol
         readonly Timing timing;
         double quietSince;
         bool expecting;
+        /// <summary>Whether the shorter silence of a client that expects a frame applies.</summary>
+        bool isHurried;
         /// <summary>Set until something is heard.</summary>
         double? pingedAt;
         /// <summary>When the answer is due, which is never again once the connection is silent.</summary>
@@ -49,14 +51,14 @@ namespace Decant.Protocol
 
         public double Deadline => pingedAt != null
             ? due
-            : Math.Max(BehindUntil, quietSince + (expecting ? timing.Busy : timing.Idle).TotalMilliseconds + PingDelayMs);
+            : Math.Max(BehindUntil, quietSince + (isHurried ? timing.Busy : timing.Idle).TotalMilliseconds + PingDelayMs);
 
         /// <summary>The silence after which the door is to send a heartbeat.</summary>
         public long IntervalMs =>
             (long)Math.Min(timing.Idle.TotalMilliseconds + timing.Patience.TotalMilliseconds / 3, uint.MaxValue);
 
         /// <summary>How much later the ping goes out, because a heartbeat should come before it.</summary>
-        double PingDelayMs => HasHeartbeats && !expecting ? timing.Patience.TotalMilliseconds / 2 : 0;
+        double PingDelayMs => HasHeartbeats && !isHurried ? timing.Patience.TotalMilliseconds / 2 : 0;
 
         /// <summary>When the ping was due that a silent connection hasn't answered, or else null.</summary>
         public double? SilentSince => due == Session.Never ? pingedAt : null;
@@ -68,7 +70,7 @@ namespace Decant.Protocol
         public void Restart(double now)
         {
             quietSince = quickSince = BehindUntil = now;
-            expecting = AwaitsPong = HasHeartbeats = false;
+            expecting = isHurried = AwaitsPong = HasHeartbeats = false;
             pingedAt = null;
         }
 
@@ -98,10 +100,18 @@ namespace Decant.Protocol
             pingedAt = null;
         }
 
-        /// <summary>Silence before a frame was owed says nothing about the door.</summary>
+        /// <summary>
+        /// Silence before a frame was owed says nothing about the door. But one that is nearly too long for a listener
+        /// isn't begun anew.
+        /// </summary>
         public void Expect(double now, bool isOwedAFrame)
         {
-            if (isOwedAFrame && !expecting) quietSince = now;
+            if (isOwedAFrame && !isHurried && now + timing.Busy.TotalMilliseconds <= quietSince + timing.Idle.TotalMilliseconds)
+            {
+                quietSince = now;
+                isHurried = true;
+            }
+            isHurried &= isOwedAFrame;
             expecting = isOwedAFrame;
         }
 

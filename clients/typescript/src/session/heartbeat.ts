@@ -30,6 +30,8 @@ export class Heartbeat {
   /** The start of the silence that counts. */
   #since = 0;
   #expecting = false;
+  /** Whether the shorter silence of a client that expects a frame applies. */
+  #isHurried = false;
   /** The door has said that it may be silent until then. */
   behindUntil = 0;
   /** A second ping would only wait behind the first. */
@@ -45,7 +47,7 @@ export class Heartbeat {
   constructor(private readonly timing: Timing) {}
 
   get deadline(): number {
-    const quiet = this.#expecting ? this.timing.busyMs : this.timing.idleMs;
+    const quiet = this.#isHurried ? this.timing.busyMs : this.timing.idleMs;
     return this.#ping?.due ?? Math.max(this.behindUntil, this.#since + quiet + this.#pingDelayMs);
   }
 
@@ -56,7 +58,7 @@ export class Heartbeat {
 
   /** How much later the ping goes out, because a heartbeat should come before it. */
   get #pingDelayMs(): number {
-    return this.hasHeartbeats && !this.#expecting ? this.timing.patienceMs / 2 : 0;
+    return this.hasHeartbeats && !this.#isHurried ? this.timing.patienceMs / 2 : 0;
   }
 
   /**
@@ -81,7 +83,7 @@ export class Heartbeat {
   /** Forgets all but the slowness, which may lie in a path that the next connection takes too. */
   restart(now: number): void {
     this.#since = this.#quickSince = this.behindUntil = now;
-    this.#expecting = this.awaitsPong = this.hasHeartbeats = false;
+    this.#expecting = this.#isHurried = this.awaitsPong = this.hasHeartbeats = false;
     this.#ping = undefined;
   }
 
@@ -100,9 +102,17 @@ export class Heartbeat {
     this.#ping = undefined;
   }
 
-  /** Silence before a frame was owed says nothing about the door. */
+  /**
+   * Silence before a frame was owed says nothing about the door. But one that is nearly too long
+   * for a listener isn't begun anew.
+   */
   expect(now: number, expecting: boolean): void {
-    if (expecting && !this.#expecting) this.#since = now;
+    const { busyMs, idleMs } = this.timing;
+    if (expecting && !this.#isHurried && now + busyMs <= this.#since + idleMs) {
+      this.#since = now;
+      this.#isHurried = true;
+    }
+    this.#isHurried &&= expecting;
     this.#expecting = expecting;
   }
 

@@ -27,6 +27,8 @@ pub(super) struct Heartbeat {
     /// The start of the silence that counts.
     since: Instant,
     expecting: bool,
+    /// Whether the shorter silence of a client that expects a frame applies.
+    is_hurried: bool,
     /// The door has said that it may be silent until then.
     behind_until: Instant,
     /// A second ping would only wait behind the first.
@@ -59,6 +61,7 @@ impl Heartbeat {
         Self {
             since: now,
             expecting: false,
+            is_hurried: false,
             behind_until: now,
             awaits_pong: false,
             has_heartbeats: false,
@@ -114,15 +117,16 @@ impl Heartbeat {
 
     /// How much later the ping goes out, because a heartbeat should come before it.
     fn ping_delay(&self, timing: &Timing) -> Duration {
-        if self.has_heartbeats && !self.expecting { timing.patience / 2 } else { Duration::ZERO }
+        if self.has_heartbeats && !self.is_hurried { timing.patience / 2 } else { Duration::ZERO }
     }
 
     /// Silence counts only from when a frame is expected, since the door had nothing to send
-    /// before.
-    pub(super) fn expect(&mut self, now: Instant, expecting: bool) {
-        if expecting && !self.expecting {
-            self.since = now;
+    /// before. But a silence that is nearly too long for a listener isn't begun anew.
+    pub(super) fn expect(&mut self, now: Instant, expecting: bool, timing: &Timing) {
+        if expecting && !self.is_hurried && now + timing.busy <= self.since + timing.idle {
+            (self.since, self.is_hurried) = (now, true);
         }
+        self.is_hurried &= expecting;
         self.expecting = expecting;
     }
 
@@ -140,7 +144,7 @@ impl Heartbeat {
     }
 
     pub(super) fn deadline(&self, timing: &Timing) -> Option<Instant> {
-        let quiet = if self.expecting { timing.busy } else { timing.idle };
+        let quiet = if self.is_hurried { timing.busy } else { timing.idle };
         match self.stage {
             Stage::Heard => {
                 Some(self.behind_until.max(self.since + quiet + self.ping_delay(timing)))

@@ -303,7 +303,7 @@ impl Session {
             let (is_repeat, millis) = dated.unwrap_or_default();
             (*repeat, *stamp) = (is_repeat.then_some(0), Some(millis));
         }
-        self.heartbeat.expect(now, self.channels.is_expecting());
+        self.heartbeat.expect(now, self.channels.is_expecting(), &self.timing);
         if !self.channels.has_unreported() {
             self.ack_at = None;
         }
