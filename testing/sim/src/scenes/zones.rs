@@ -63,6 +63,16 @@ fn those_of_a_zone_that_loses_power_answer_within_two_seconds() {
     tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, World::power_off));
 }
 
+#[test]
+fn nor_do_they_wait_for_more_than_the_election_if_it_had_the_leader_of_etcd() {
+    tell_balanced(three_zones, |world| {
+        lose_a_zone(world, 3 * SECOND, |world, host| {
+            (0..15).for_each(|host| world.cut_directory(host, world.now() + 1800 * MILLISECOND));
+            world.power_off(host)
+        })
+    });
+}
+
 /// Each dial to a machine without power would cost its client a second or more.
 #[test]
 fn the_clients_of_a_zone_that_loses_power_resume_at_their_first_dial() {
@@ -460,6 +470,28 @@ fn the_end_of_an_outage_costs_no_node_whose_links_return_a_moment_later() {
     tell(|world| {
         let dead =
             given_up_after_an_outage(world, |world, from, to| world.cut(from, to, 13 * SECOND))?;
+        ensure!(dead.is_empty(), Undisturbed, "{dead:?} are given up");
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_does_the_end_of_one_that_is_as_short_as_an_election() {
+    tell(|world| {
+        world.run_for(2 * SECOND)?;
+        let nodes = Vec::from_iter((0..5).filter_map(|host| world.node_on(host)));
+        for host in 0..5 {
+            world.cut_directory(host, world.now() + 2 * SECOND);
+            for other in (0..5).filter(|other| *other != host) {
+                world.cut(
+                    host,
+                    other,
+                    if host == 1 || other == 1 { 2600 } else { 1800 } * MILLISECOND,
+                );
+            }
+        }
+        world.run_for(10 * SECOND)?;
+        let dead = Vec::from_iter(nodes.iter().filter(|it| world.directory.has_given_up(**it)));
         ensure!(dead.is_empty(), Undisturbed, "{dead:?} are given up");
         Ok(())
     });

@@ -28,6 +28,8 @@ pub(crate) const ZONE_MATES: usize = 2;
 /// How many timeouts a watcher waits whose own log doesn't commit. It is likely on the smaller side of a
 /// cut, which the larger must give up first.
 pub(crate) const TIMEOUTS_CUT_OFF: u32 = 2;
+/// An outage of the directory that is no longer than this may be etcd's election, which takes one to two seconds.
+pub(crate) const LONGEST_ELECTION: Duration = ms(3000);
 /// [`PING_INTERVAL`] in ticks.
 pub(crate) const TICKS_BETWEEN_PINGS: u32 = (PING_INTERVAL.as_millis() / TICK.as_millis()) as u32;
 /// How many timeouts pass before one watcher acts alone, if no other speaks: they may be dead too.
