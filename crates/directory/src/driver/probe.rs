@@ -19,6 +19,8 @@ const INTERVAL: Duration = Duration::from_millis(400);
 /// Most nodes of a large cluster don't watch. With 1,000 this is 830 small reads a second, which etcd serves in batches.
 const INTERVAL_WITHOUT_A_WATCH: Duration = Duration::from_millis(1200);
 const LEAST_INTERVAL: Duration = Duration::from_millis(20);
+/// The pause after a failure doubles from this. Most outages are elections, and a failover may wait for their end.
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const ALARM_INTERVAL: Duration = Duration::from_secs(2);
 const WRITE_DEADLINE: Duration = Duration::from_secs(1);
 
@@ -27,7 +29,7 @@ pub(super) async fn run<S: Store>(
     shared: Arc<Shared>,
     first_snapshot: watch::Receiver<bool>,
 ) {
-    let mut alarm = Alarm::default();
+    let (mut alarm, mut pause) = (Alarm::default(), FIRST_PAUSE);
     loop {
         let verdict = probe(&*store, &shared).await;
         shared.answering.send_replace(verdict.is_ok());
@@ -43,10 +45,12 @@ pub(super) async fn run<S: Store>(
             Ok(None) => {}
             Err(error) => {
                 report(&shared, Some(error.to_string()));
-                sleep(about(INTERVAL)).await;
+                sleep(about(pause)).await;
+                pause = INTERVAL.min(pause * 2);
                 continue;
             }
         }
+        pause = FIRST_PAUSE;
         sleep(LEAST_INTERVAL).await;
         let watches = shared.gathering.borrow().is_some();
         let interval = if watches { INTERVAL } else { INTERVAL_WITHOUT_A_WATCH };

@@ -141,6 +141,11 @@ impl Members {
         self.all[self.turn.fetch_add(1, Relaxed) % self.all.len()].client()
     }
 
+    /// The member for the next watch, which keeps its turn.
+    pub(super) fn upcoming(&self) -> Client {
+        self.all[self.turn.load(Relaxed) % self.all.len()].client()
+    }
+
     /// A linearizable read from any member of the `known` etcd, or of one that has most of the addresses. That
     /// member is then preferred. Fewer count only if no other etcd answers, and their read `is_usable`.
     pub(super) async fn read_anywhere(

@@ -152,7 +152,7 @@ impl Store for Etcd {
 
     async fn watch(&self, revision: u64) -> Result<Self::Watch, Error> {
         let member = (self.members.next(), self.members.cluster_id());
-        watch::EtcdWatch::open(member, self.prefix.clone(), revision).await
+        watch::EtcdWatch::open(member, self.members.upcoming(), self.prefix.clone(), revision).await
     }
 }
 

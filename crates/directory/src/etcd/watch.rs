@@ -1,7 +1,9 @@
 //! etcd's watch, cut into whole transactions.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::sleep};
 use tonic::Streaming;
 
 use super::{
@@ -13,6 +15,9 @@ use crate::{
     Error,
     store::{Change, Watch, Write},
 };
+
+/// A quiet watch asks its member this often whether it is there, and gives it as long to answer.
+const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The value of the count's key: enough to tell that a transaction's events are all there.
 #[derive(Serialize, Deserialize)]
@@ -36,6 +41,8 @@ impl Manifest {
 
 pub(crate) struct EtcdWatch {
     stream: Streaming<WatchResponse>,
+    /// Its member, and the one that the next watch would have.
+    members: [Client; 2],
     prefix: Prefix,
     cluster_id: u64,
     _ends_requests: oneshot::Sender<()>,
@@ -44,14 +51,16 @@ pub(crate) struct EtcdWatch {
 impl EtcdWatch {
     pub(super) async fn open(
         (client, cluster_id): (Client, u64),
+        upcoming: Client,
         prefix: Prefix,
         after: u64,
     ) -> Result<Self, Error> {
         let Range { key, end } = prefix.all();
         let (_ends_requests, ended) = oneshot::channel();
+        let members = [client.clone(), upcoming];
         let stream =
             client.watch(CreateWatch { key, end, start_revision: after + 1 }, ended).await?;
-        Ok(Self { stream, prefix, cluster_id, _ends_requests })
+        Ok(Self { stream, members, prefix, cluster_id, _ends_requests })
     }
 
     /// `None` for a revision that is incomplete, or that someone wrote by hand.
@@ -73,9 +82,34 @@ impl EtcdWatch {
     }
 }
 
+/// Returns once a watch's member is silent while the other answers.
+///
+/// A member without power closes no connection. Its watch would be given up only after it has missed a change, and
+/// the first that it misses are the deaths of the nodes in its zone.
+async fn falls_silent([own, other]: &[Client; 2]) {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let other = async {
+            sleep(CHECK_INTERVAL).await;
+            while other.clone().status().await.is_err() {
+                sleep(CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = own.clone().status() => {}
+            () = other => return,
+        }
+    }
+}
+
 impl Watch for EtcdWatch {
     async fn next(&mut self) -> Result<Vec<Change>, Error> {
-        let message = self.stream.message().await.map_err(unreachable)?;
+        let message = tokio::select! {
+            biased;
+            message = self.stream.message() => message.map_err(unreachable)?,
+            () = falls_silent(&self.members) => None,
+        };
         let message = message.ok_or_else(|| Error::Unreachable("the watch ended".into()))?;
         // etcd's own proxy leaves the id out of some messages.
         if ![0, self.cluster_id].contains(&message.header.cluster_id) {

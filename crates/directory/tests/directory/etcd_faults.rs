@@ -232,22 +232,39 @@ async fn with_tls_neither_end_talks_to_a_stranger() {
     }
 }
 
+fn watchers_at(member: &Member) -> u32 {
+    use std::io::Write;
+    let mut stream = std::net::TcpStream::connect(member.client).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let metrics = std::io::read_to_string(stream).unwrap();
+    let mut lines = metrics.lines();
+    let count = lines.find_map(|it| it.strip_prefix("etcd_debugging_mvcc_watcher_total "));
+    count.unwrap().parse().unwrap()
+}
+
 /// Otherwise etcd would go on sending every change to every node that has ever watched.
 #[tokio::test]
 async fn a_watch_that_is_given_up_ends_at_etcd_too() {
-    use std::io::Write;
     let etcd = Etcd::start().await;
-    let watchers_at = |member: &crate::etcd::Member| {
-        let mut stream = std::net::TcpStream::connect(member.client).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        let metrics = std::io::read_to_string(stream).unwrap();
-        let mut lines = metrics.lines();
-        let count = lines.find_map(|it| it.strip_prefix("etcd_debugging_mvcc_watcher_total "));
-        count.unwrap().parse::<u32>().unwrap()
-    };
     let watchers = || etcd.members.iter().map(watchers_at).sum::<u32>();
     let mut node = Node::join(etcd.backend(), None).await;
     node.until("it watches", |_| watchers() == 1).await;
     node.directory.watch(None);
     node.until("etcd has no watcher", |_| watchers() == 0).await;
+}
+
+#[tokio::test]
+async fn a_watch_leaves_a_silent_member_before_it_misses_a_change() {
+    let etcd = Etcd::start().await;
+    let mut node = Node::join(etcd.backend(), None).await;
+    let watched = std::cell::Cell::new(None);
+    let watches = |_: &Node| {
+        watched.set(etcd.members.iter().find(|it| watchers_at(it) > 0));
+        watched.get().is_some()
+    };
+    node.until("it watches", watches).await;
+    let silent = watched.get().unwrap();
+    silent.signal("STOP");
+    let others = || etcd.members.iter().filter(|it| it.client != silent.client);
+    node.until("it watches another member", |_| others().any(|it| watchers_at(it) > 0)).await;
 }
