@@ -24,6 +24,8 @@ const NOT_BORROWED: &str = "this node lacks the object store, and no neighbour h
 
 /// A request for a part of an object.
 type Read = (RequestId, ObjectId, Range<u64>);
+/// The part that is all of an object whose size isn't known.
+pub(crate) const WHOLE: Range<u64> = 0..u64::MAX;
 
 #[derive(Debug)]
 struct Open {
@@ -255,7 +257,7 @@ impl Requests {
 
     /// A large actor's read is slow for its size, and gets no hedge.
     pub(crate) fn plan_hedge(&mut self, read: Read, now: Instant) {
-        if self.is_usable() && read.2.end - read.2.start <= JOINED_BYTES {
+        if self.is_usable() && (read.2 == WHOLE || read.2.end - read.2.start <= JOINED_BYTES) {
             self.hedges_due.push_back((now + HEDGE_AFTER, read));
         }
     }

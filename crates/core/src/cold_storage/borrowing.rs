@@ -1,5 +1,5 @@
 //! Lets a node that alone lacks the object store read images through a neighbour, so that its sleepers wake.
-//! A slow read is *hedged* the same way, since the neighbour may reach a quicker member of the store.
+//! A slow read, also of an index, is *hedged* the same way, since the neighbour may reach a quicker member of the store.
 //!
 //! An object never changes and each extent has a checksum, so it doesn't matter who reads it. Only bytes
 //! are believed: an object that the neighbour lacks is a failure of that try, and never called missing.
@@ -17,6 +17,7 @@ use crate::ids::NodeId;
 use crate::object_layout::ObjectId;
 use crate::peer::Traffic;
 use crate::peer::store::BorrowMessage;
+use crate::requests::WHOLE;
 use crate::time::Instant;
 
 struct Read {
@@ -66,13 +67,14 @@ impl Borrowing {
     fn take_piece(&mut self, cx: &mut Context, from: NodeId, id: RequestId, piece: Option<Bytes>) {
         let Some(read) = self.own.get_mut(&id) else { return };
         read.awaited_until = None;
-        let Some(piece) = piece.filter(|it| it.len() as u64 == read.piece_len()) else {
+        let is_short = piece.as_ref().is_some_and(|it| it.len() as u64 != read.piece_len());
+        let Some(piece) = piece.filter(|_| !is_short || read.left.end == WHOLE.end) else {
             return read.failed.push(from);
         };
         read.gathered.extend_from_slice(&piece);
         read.left.start += read.piece_len();
         read.failed.clear();
-        if read.left.is_empty() {
+        if is_short || read.left.is_empty() {
             cx.store.end_borrowed(id, Some(std::mem::take(&mut read.gathered).into()));
             self.own.remove(&id);
         }

@@ -9,6 +9,7 @@ use crate::api::tuning::objects::{OUTAGE_RULED_OUT, STORE_AWAY_AFTER};
 use crate::context::Context;
 use crate::log::INDEX_SEAL;
 use crate::object_layout::{ObjectId, unseal};
+use crate::requests::WHOLE;
 use crate::time::Instant;
 
 pub(super) struct IndexRead {
@@ -22,9 +23,9 @@ pub(super) struct IndexRead {
 
 impl IndexRead {
     pub(super) fn new(cx: &mut Context, index: ObjectId) -> Self {
-        let mut keys = index.keys();
-        let asked = keys.next().map(|key| get(cx, key)).into_iter().collect();
-        Self { began: cx.now.instant, unasked: keys.next(), asked, fault: None }
+        let (began, first) = (cx.now.instant, get(cx, index.key()));
+        cx.store.plan_hedge((first.1, index, WHOLE), began);
+        Self { began, unasked: index.keys().nth(1), asked: vec![first], fault: None }
     }
 
     /// Returns the index's records once they have come, or an error if no copy is sound.

@@ -619,10 +619,8 @@ fn a_sleeper_wakes_soon_though_its_node_uses_a_slow_member_of_the_store() {
     });
 }
 
-/// No neighbour reads an index for a coordinator.
 #[test]
-#[should_panic(expected = "its player has waited")]
-fn known_issue_a_recovery_is_quick_though_its_coordinator_uses_a_slow_member_of_the_store() {
+fn a_recovery_is_quick_though_its_coordinator_uses_a_slow_member_of_the_store() {
     tell(|world| {
         world.place(SAVED, 1)?;
         let coordinator = world.ring_after(1)[0];
