@@ -10,6 +10,7 @@
 //!
 //! A client that has left its holder in a drain lost nothing, and its new node may be unable to call, behind
 //! a link that is cut. So if an actor still misses such a client, every member is asked, and must answer.
+//! The end of a drained node asks nobody by itself. In a late fleet all are callers, so each pair would talk at each such end.
 //! The announcement says where the actors are, since a node without the directory may not know.
 //!
 //! No wait for an answer ends by time alone while that answer may still come. The clients are in doubt meanwhile.
@@ -36,6 +37,13 @@ pub(super) enum Subject {
     Deaths(Vec<NodeId>),
     /// Actors with a session that has left its holder, perhaps for another node.
     Actors(BTreeSet<ActorId>),
+}
+
+impl Subject {
+    /// Whether it is only of nodes that had begun a drain.
+    fn is_of_drains(&self, cx: &Context) -> bool {
+        matches!(self, Self::Deaths(nodes) if !nodes.iter().any(|it| cx.view.crashed().contains(it)))
+    }
 }
 
 #[derive(Default)]
@@ -68,9 +76,7 @@ impl Newcomers {
                 self.doubts.retain(|it| it.route().is_none_or(|it| it.range != route.range));
                 Step::Settling(after_a_stretch(cx, TIME_TO_NAME_HOLDERS))
             }
-            Subject::Deaths(nodes) if nodes.iter().any(|it| cx.view.crashed().contains(it)) => {
-                Step::Waiting(cx.now.instant)
-            }
+            Subject::Deaths(_) if !subject.is_of_drains(cx) => Step::Waiting(cx.now.instant),
             Subject::Deaths(_) => {
                 if self.after_drains < cx.now.instant {
                     self.after_drains = cx.now.instant.max(self.after_drains + BETWEEN_ROLL_CALLS);
@@ -181,6 +187,7 @@ impl Doubt {
         };
         let is_unseen = route.is_some_and(is_unseen);
         let asks_all = matches!(self.subject, Subject::Actors(_));
+        let is_of_drains = self.subject.is_of_drains(cx);
         match &mut self.step {
             Step::Settling(until) if cx.is_past(*until) => {
                 if !route.is_some_and(|it| may_lack_holders(it.range)) {
@@ -191,6 +198,7 @@ impl Doubt {
             Step::Waiting(until) if is_unseen => {
                 *until = cx.after(TIME_TO_NAME_HOLDERS).max(*until);
             }
+            Step::Waiting(until) if cx.is_past(*until) && is_of_drains => return true,
             Step::Waiting(until) if cx.is_past(*until) => {
                 *rounds += 1;
                 let until = after_a_stretch(cx, LONGEST_RESEND);
@@ -236,7 +244,7 @@ fn announce(cx: &mut Context, round: Round, subject: &Subject, to: &BTreeMap<Nod
 }
 
 #[test]
-fn drained_nodes_that_end_one_after_another_share_their_roll_calls() {
+fn drained_nodes_that_end_one_after_another_share_their_roll_calls_and_ask_no_caller() {
     use crate::api::config::Identity;
     use crate::api::tuning::liveness::TICK;
     use crate::time::{Now, WallTime};
@@ -246,8 +254,10 @@ fn drained_nodes_that_end_one_after_another_share_their_roll_calls() {
     let mut newcomers = Newcomers::default();
     let calls_the_roll = |tick: &u32| {
         cx.begin_pass(at(*tick));
+        newcomers.note_caller(cx, NodeId(2));
         newcomers.add(cx, Subject::Deaths(vec![NodeId((*tick).into())]));
         !newcomers.tick(cx, |_| false).is_empty()
     };
     assert_eq!(Vec::from_iter((100..130).filter(calls_the_roll)), [100, 110, 120]);
+    assert!(cx.poll_action().is_none());
 }
