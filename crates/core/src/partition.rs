@@ -189,7 +189,7 @@ impl Partition {
         let Self { cx, gateway, .. } = self;
         let answer = match question {
             Question::Reached => Answer::Yes,
-            Question::Attached => return gateway.answer_behind_attaches(cx, number),
+            Question::Attached(owner) => return gateway.answer_behind_attaches(cx, owner, number),
             Question::Written(from, probe) if gateway.write_if_here(cx, from, probe) => Answer::Yes,
             Question::Written(..) => Answer::No,
             Question::Connections(filter) => Answer::Connections(gateway.list(&filter)),

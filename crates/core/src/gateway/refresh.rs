@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use super::Gateway;
 use crate::api::tuning::gateway::{CHANNELS_PER_DIGEST, STEPS_PER_REFRESH};
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::context::partition::Context;
 use crate::ids::{self, NodeId, Range};
 use crate::time::Instant;
@@ -56,7 +55,6 @@ impl Gateway {
             let state = self.connections.get(id).and_then(|it| it.channels.get(channel));
             !state.is_some_and(|it| it.in_flight() > 0 && TICK * it.silent_ticks < round / 8)
         });
-        let patience = LONGEST_RESEND.min(round / 8);
-        self.attach_within(cx, channels, (patience, TICK.min(patience)), |_, _| true);
+        self.attach_within(cx, channels, TICK.min(round / 8), |_, _| true);
     }
 }

@@ -4,7 +4,7 @@
 //! delay the few players who wait for a shard that has just moved. So where nothing can have been lost,
 //! the idle channels are due to attach one by one, and are first named to their owner in a *digest*. The owner
 //! compares that with its sessions, without a visit, and its answer spares those that match their attaches.
-//! A digest that is lost or late thus costs only the attaches.
+//! A digest that is lost, or seconds late, thus costs only the attaches.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,6 +19,7 @@ use crate::api::client::Presence;
 use crate::api::tuning::actors::IDLE_ATTACHES;
 use crate::api::tuning::credit::RESENT_PER_PASS;
 use crate::api::tuning::gateway::CHANNELS_PER_DIGEST;
+use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::cluster::routes::Change;
 use crate::context::partition::Context;
 use crate::ids::{ActorId, ConnectionId, NodeId, Range, SessionId};
@@ -75,12 +76,8 @@ impl Rerouting {
         }
     }
 
-    fn send_digest(
-        &mut self,
-        cx: &mut Context,
-        channels: &[(NodeId, Planned, IdleChannel)],
-        patience: Duration,
-    ) {
+    fn send_digest(&mut self, cx: &mut Context, channels: &[(NodeId, Planned, IdleChannel)]) {
+        let patience = patience_with_digests(cx);
         let planned = Vec::from_iter(channels.iter().map(|it| it.1));
         self.later.extend(planned.iter().map(|&(at, id, channel)| (at + patience, id, channel)));
         self.last_digest += ConnectionId::PARTITIONS as u64;
@@ -89,6 +86,12 @@ impl Rerouting {
         let digest = Announcement::Digest(Round(self.last_digest), digest);
         cx.send(channels[0].0, Traffic::Announcement(digest));
     }
+}
+
+/// A late answer must cause no attaches, since those would make a full fleet later still.
+fn patience_with_digests(cx: &Context) -> Duration {
+    let round = cx.config.session_timeout / cx.config.tuning.gateway.refreshes_per_timeout;
+    LONGEST_RESEND.min(round / 8)
 }
 
 impl Shared {
@@ -155,18 +158,18 @@ impl Gateway {
     /// The same, but the idle channels are spread over `span`.
     pub(super) fn reroute_within(&mut self, cx: &mut Context, range: Range, span: Duration) {
         let channels = self.shared.channels_to(range).collect();
-        self.attach_within(cx, channels, (Duration::ZERO, span), |connection, state| {
+        self.attach_within(cx, channels, span, |connection, state| {
             !span.is_zero() && state.is_holder_logged(connection.epoch) && state.mirror.is_none()
         });
         self.shared.disconnect_notices.reroute(cx, range);
     }
 
-    /// Has these channels attach. The idle ones that `may_wait` are spread over a `span`, after this `patience` with their digest.
+    /// Has these channels attach. The idle ones that `may_wait` are spread over a `span`, unless their digest settles them.
     pub(super) fn attach_within(
         &mut self,
         cx: &mut Context,
         channels: Vec<ChannelKey>,
-        (patience, span): (Duration, Duration),
+        span: Duration,
         may_wait: impl Fn(&Connection, &ChannelState) -> bool,
     ) {
         let (idle, others): (Vec<_>, _) = channels.into_iter().partition(|(_, id, channel)| {
@@ -187,7 +190,7 @@ impl Gateway {
         }
         let by_owner = named.chunk_by(|one, other| one.0 == other.0);
         for channels in by_owner.flat_map(|it| it.chunks(CHANNELS_PER_DIGEST)) {
-            rerouting.send_digest(cx, channels, patience);
+            rerouting.send_digest(cx, channels);
         }
         self.reroute_some(cx);
     }
@@ -203,9 +206,20 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn answer_behind_attaches(&mut self, cx: &mut Context, question: u64) {
-        self.rerouting.make_due(Instant::NEVER);
-        self.rerouting.due.push_back(Step::Answer(question));
+    /// Answers once the channels to this `owner` have attached, idle or not.
+    pub(crate) fn answer_behind_attaches(
+        &mut self,
+        cx: &mut Context,
+        owner: NodeId,
+        question: u64,
+    ) {
+        let Rerouting { later, due, .. } = &mut self.rerouting;
+        let leads_there = |(_, id, channel): &Planned| {
+            let state = self.connections.get(id).and_then(|it| it.channels.get(channel));
+            state.and_then(|it| cx.routes.get(it.actor)).is_some_and(|it| it.owner == owner)
+        };
+        due.extend(later.extract_if(.., leads_there).map(|(_, id, it)| Step::Channel(id, it)));
+        due.push_back(Step::Answer(question));
         self.reroute_some(cx);
     }
 

@@ -94,7 +94,7 @@ impl Node {
                     self.reroute(range, change);
                 }
                 let heard = Traffic::Announcement(Announcement::Heard(round));
-                self.partitions.ask(Question::Attached, Sequel::Send(from, heard));
+                self.partitions.ask(Question::Attached(from), Sequel::Send(from, heard));
             }
             Traffic::Announcement(Announcement::Digest(round, channels)) => {
                 hosts.take_digest(cx, (from, round), channels)

@@ -168,7 +168,7 @@ fn an_announcement_is_answered_behind_the_attaches_of_the_last_partition() {
     let mut rig = Rig::with_three_players();
     rig.partitions.reroute(&rig.cx, Range::ALL, Change::Loss);
     let heard = Traffic::Announcement(Announcement::Heard(Round(1)));
-    rig.partitions.ask(Question::Attached, Sequel::Send(OWNER, heard));
+    rig.partitions.ask(Question::Attached(OWNER), Sequel::Send(OWNER, heard));
     rig.serve_all();
     let answers = rig.sent.iter().map(|it| matches!(it, Traffic::Announcement(_)));
     assert_eq!(Vec::from_iter(answers), [false, false, false, true]);

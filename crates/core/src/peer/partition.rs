@@ -121,8 +121,8 @@ pub(crate) struct Alternatives {
 pub(crate) enum Question {
     /// Whether it has come this far.
     Reached,
-    /// The same, once all channels that were due to attach have done so.
-    Attached,
+    /// The same, once all channels that were due to attach at this owner have done so.
+    Attached(NodeId),
     /// Whether it has written to the connection that this node's probe is about.
     Written(NodeId, ProbeMessage),
     Connections(ConnectionFilter),

@@ -34,11 +34,11 @@ fn attaches_after(it: &mut Cramped, ms: u64) -> usize {
 }
 
 #[test]
-fn a_channel_that_waits_attaches_at_once_and_the_idle_ones_in_turn() {
+fn a_channel_that_waits_attaches_at_once_and_the_idle_ones_in_turn_if_their_digest_is_lost() {
     let it = &mut idle();
     it.tell(3);
     it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
-    assert_eq!([0, 100, 100, 200, 400].map(|ms| attaches_after(it, ms)), [1, 0, 1, 2, 0]);
+    assert_eq!([0, 4100, 100, 200, 400].map(|ms| attaches_after(it, ms)), [1, 0, 1, 2, 0]);
 }
 
 #[test]
@@ -54,11 +54,15 @@ fn the_channels_of_a_socket_that_has_moved_attach_at_once() {
 }
 
 #[test]
-fn an_announcement_makes_the_idle_channels_attach() {
+fn an_announcement_makes_the_idle_channels_to_its_sender_attach() {
     let it = &mut idle();
     it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
-    it.gateway.answer_behind_attaches(&mut it.cx, 1);
-    assert_eq!(attaches_after(it, 0), 4);
+    let owner = it.cx.routes.owners().next().unwrap().0;
+    let attaches = [NodeId(owner.0 + 1), owner].map(|sender| {
+        it.gateway.answer_behind_attaches(&mut it.cx, sender, 1);
+        attaches_after(it, 0)
+    });
+    assert_eq!(attaches, [0, 4]);
 }
 
 #[test]
@@ -95,7 +99,7 @@ fn the_answer_to_a_digest_spares_only_the_channels_that_match() {
     let it = &mut idle();
     it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
     it.gateway.spare_attaches(Round(ConnectionId::PARTITIONS as u64), &[1]);
-    assert_eq!([100, 100, 400].map(|ms| attaches_after(it, ms)), [0, 1, 0]);
+    assert_eq!([100, 100, 5000].map(|ms| attaches_after(it, ms)), [0, 1, 0]);
 }
 
 #[test]
