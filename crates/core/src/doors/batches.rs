@@ -34,10 +34,14 @@ impl Batches {
             .min(BATCH_TIMEOUTS.1)
     }
 
-    /// What the gentle pace brings in a usual hold, or the floor in the time of a slow batch.
+    /// What the top pace brings in a usual hold, or the floor in the time of a slow batch.
+    ///
+    /// A slower pace rests longer between batches. Smaller ones would be held nearly as long and cost more in all,
+    /// since only the attaches of one batch share their packets to an owner.
     pub(super) fn next_size(&self, cx: &Context) -> usize {
-        let gentle = due_within(cx, Urgency::Awaited, self.usual_hold());
-        gentle.max(self.size_for_the_floor(cx)).clamp(BATCH_SIZES.0, BATCH_SIZES.1)
+        let usual = (cx.pace.top(Work::Clients) * self.usual_hold().as_secs_f64()) as usize;
+        let usual = usual.min(self.most_useful_size());
+        usual.max(self.size_for_the_floor(cx)).clamp(BATCH_SIZES.0, BATCH_SIZES.1)
     }
 
     /// Where threads wait for cores, most of a hold is that wait, and batches that are sized by the shortest lag far
@@ -53,14 +57,18 @@ impl Batches {
 
     fn size_for_the_floor(&self, cx: &Context) -> usize {
         let slowest = self.holds(RECENT_BATCHES).max().unwrap_or(cx.pressure.peak());
-        due_within(cx, Urgency::Floor, slowest * 2)
+        (cx.pace.rate(Work::Clients, Urgency::Floor) * 2.0 * slowest.as_secs_f64()) as usize
     }
 
     /// Whether so many doors with batches as slow as these meet the deadline. Larger batches are cheaper than
     /// another door, whose packets would all pass through one thread for as long as it is leaving.
     pub(super) fn are_enough(&self, cx: &Context, doors: usize) -> bool {
+        self.size_for_the_floor(cx) <= self.most_useful_size() * doors
+    }
+
+    fn most_useful_size(&self) -> usize {
         let useful = self.door_size.map_or(usize::MAX, |size| size / LEAST_BATCHES);
-        self.size_for_the_floor(cx) <= useful.clamp(2 * BATCH_SIZES.0, BATCH_SIZES.1) * doors
+        useful.clamp(2 * BATCH_SIZES.0, BATCH_SIZES.1)
     }
 
     /// How many of the door's players follow the next batch, which has so many `sockets`.
@@ -74,11 +82,6 @@ impl Batches {
             self.batches.push((picked, released.since(picked)));
         }
     }
-}
-
-/// How many sockets the pace brings in this time.
-fn due_within(cx: &Context, urgency: Urgency, time: Duration) -> usize {
-    (cx.pace.rate(Work::Clients, urgency) * time.as_secs_f64()) as usize
 }
 
 impl fmt::Display for Batches {

@@ -169,6 +169,11 @@ impl Pace {
         })
     }
 
+    /// The same without pressure, and with no other drain.
+    pub(crate) fn top(&self, work: Work) -> f64 {
+        self.lock().buckets[work as usize].top
+    }
+
     /// Whether it has just delayed work that somebody waits for.
     pub(crate) fn holds_back(&self) -> bool {
         self.lock().idle_ticks <= 1
