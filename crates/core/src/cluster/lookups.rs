@@ -1,9 +1,11 @@
-//! Chooses whom to ask where an actor is, when its owner doesn't answer.
+//! Chooses whom to ask where an actor is, when its owner doesn't answer and the directory is unreachable.
+//!
+//! A view that is merely behind needs no lookup, since the watchers hear [what waits](crate::mail::waits).
 
 use std::collections::BTreeMap;
 
 use crate::api::tuning::liveness::PING_COUNTS_FOR;
-use crate::api::tuning::mail::{LOOKUPS_PER_TICK, LOOKUPS_PER_TICK_IF_CUT_OFF};
+use crate::api::tuning::mail::LOOKUPS_PER_TICK;
 use crate::ids::NodeId;
 use crate::time::Instant;
 
@@ -21,8 +23,7 @@ impl Lookups {
 
     pub(crate) fn tick(&mut self, now: Instant, reaches_directory: bool) {
         self.pinged_by.retain(|_, pinged| now.since(*pinged) < PING_COUNTS_FOR);
-        self.left_this_tick =
-            if reaches_directory { LOOKUPS_PER_TICK } else { LOOKUPS_PER_TICK_IF_CUT_OFF };
+        self.left_this_tick = if reaches_directory { 0 } else { LOOKUPS_PER_TICK };
     }
 
     pub(crate) fn pinging(&self) -> impl ExactSizeIterator<Item = NodeId> {

@@ -25,10 +25,8 @@ pub(crate) const LATE_ECHO: Duration = super::ms(150);
 pub(crate) const STANDSTILL: Duration = super::secs(1);
 /// How many of the shards that it waits for it names to its watchers each time.
 pub(crate) const SHARDS_PER_CALL: usize = 256;
-/// Lookups only stand in for a view that is behind, so they may be slow but must be few.
-pub(crate) const LOOKUPS_PER_TICK: u32 = 4;
-/// Without the directory they are the only way to find an actor that has moved.
-pub(crate) const LOOKUPS_PER_TICK_IF_CUT_OFF: u32 = 32;
+/// Without the directory, lookups find the actors that have moved.
+pub(crate) const LOOKUPS_PER_TICK: u32 = 32;
 /// Each of those also asks this many members at random.
 pub(crate) const OTHERS_ASKED_IF_CUT_OFF: usize = 3;
 /// Redirects are counted for this many messages, which is enough for a drain. Then the count starts
