@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Choice, cells, takes_in_a_drain};
 use crate::api::config::Identity;
-use crate::api::operator::Health;
+use crate::api::operator::{Health, Standing};
 use crate::api::tuning::Tuning;
 use crate::api::tuning::placement::{
     CROWDED, LONGEST_IN_VAIN, LONGEST_WAIT, MOST_TIMES_FEW, SHARE_TOLERANCE,
@@ -125,7 +125,13 @@ fn fill(
     }
     let is_fit =
         |node: &Identity| takes(node) && room(node) >= range.share() && has_room(cx, node.id, load);
-    let fit = Vec::from_iter(shares::regular(&cx.view).filter(|it| is_fit(it)).map(|it| it.id));
+    let fit_among = |nodes: &mut dyn Iterator<Item = &Identity>| {
+        Vec::from_iter(nodes.filter(|it| is_fit(it)).map(|it| it.id))
+    };
+    let mut fit = fit_among(&mut own_targets(cx).filter(|it| !is_refusing(cx, it.id)));
+    if fit.is_empty() {
+        fit = fit_among(&mut shares::regular(&cx.view));
+    }
     if fit.is_empty() || cx.peers.in_vain_for(Cargo::Shard) >= LONGEST_WAIT {
         return to_any(cx, shard, load, promised);
     }
@@ -135,6 +141,18 @@ fn fill(
     let due = Shares::of(&cx.view).due(cx.view.member(target)?.identity());
     let purpose = Purpose::Fill { fullest, most_share: due + SHARE_TOLERANCE * unit };
     Some(Choice::Move { range, target, purpose })
+}
+
+/// Nodes that drain together deal the targets among them. No view shows a shard on its way, so they would otherwise
+/// offer theirs to nodes that another is just filling.
+fn own_targets(cx: &Context) -> impl Iterator<Item = &Identity> {
+    let drains = cx.view.members().filter(|it| it.standing == Standing::Draining);
+    let rank = drains.take_while(|it| it.id() < cx.me.id).count();
+    shares::regular(&cx.view).skip(rank).step_by(cx.drains.size().max(1))
+}
+
+fn is_refusing(cx: &Context, node: NodeId) -> bool {
+    cx.peers.refuses(node, Cargo::Shard, cx.now.instant)
 }
 
 #[test]
