@@ -43,6 +43,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Cold visits](cold-visits.md): sweeps that skip idle actors, small visits that run together, and huge pages once more.
 - [Huge pages, kept](huge-pages.md): collapsing the code and the heap from a thread, and why it must be done again and again.
 - [What a drain of a full fleet costs](what-a-full-drain-costs.md): batches by the usual hold, a more careful pace that gained nothing, and what every node pays.
+- [The frames of a large drain](counting-a-drains-frames.md): what 50 drains send, five cuts that calmed no player, and slices that did harm.
 - [Idle players and actors](idle-costs.md): ageing without a visit, digests in place of attaches, and checkpoints of only the new entries.
 - [Heartbeats](heartbeats.md): the door speaks first, in place of an idle client's pings.
 - [Doubt](doubt.md): why presence has a third state, and how every end of a channel reaches its actor.

@@ -52,6 +52,8 @@ These three changes were not timed by themselves. In `fleet-200` etcd still send
 
 ## What is left
 
+[A later count of the frames](counting-a-drains-frames.md) takes the first of these up, and sizes batches anew.
+
 - **Two offers of a shard in three are declined** in `fleet-200`: 870 of 1,310. Each costs a round trip, while only two shards leave at once.
 - **Packets.** A message has no frame that could simply go. Of a node's 1,150 frames a second in the slice, 254 tell of a commit, and share the packet of its outputs. A confirmation of letters that waited longer would come close to their first resend.
 - **The links' TLS** is about 5% of a node in the slice, and the cipher under half of that. The edge's own records would be cheaper, but rustls gives out a connection's secrets only in a form that can't follow a change of keys, unless the whole link uses its unbuffered interface.
