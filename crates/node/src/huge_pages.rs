@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::tuning::huge_pages::{
-    BETWEEN_COLLAPSES, CPU_PER_LOOK, LEAST_RESIDENT, LOOK_GAP, LOOKS_PER_TRY,
+    BETWEEN_COLLAPSES, CPU_PER_LOOK, LEAST_RESIDENT, LOOK_GAP, LOOKS_PER_TRY, LOOKS_WHILE_WHOLE,
 };
 
 /// Their size wherever small pages have 4 KB.
@@ -41,7 +41,8 @@ pub(crate) fn start() -> io::Result<()> {
 }
 
 /// A stretch is left alone at its first look, since it may be a passing buffer. It is tried again now and then: the
-/// kernel may have refused, and the allocator splits a huge page whenever it gives a part back.
+/// kernel may have refused, and the allocator splits a huge page whenever it gives a part back. A try interrupts
+/// other cores even if it has nothing to do, so a stretch that has shown no hole since its collapse gets few.
 fn run() {
     let (mut stretches, mut look_at) = (FxHashMap::default(), CPU_PER_LOOK);
     loop {
@@ -50,8 +51,8 @@ fn run() {
             continue;
         }
         stretches = look(&stretches);
-        for (&start, _) in stretches.iter().filter(|(_, age)| **age == 1) {
-            _ = collapse(start);
+        for (&start, looks) in stretches.iter_mut().filter(|(_, looks)| **looks == 0) {
+            *looks = if collapse(start).is_ok() { LOOKS_WHILE_WHOLE } else { LOOKS_PER_TRY };
             thread::sleep(BETWEEN_COLLAPSES);
         }
         look_at = cpu_time() + CPU_PER_LOOK;
@@ -62,11 +63,16 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-/// The stretches that are nearly full now, by their addresses. Each has a count of its looks, which goes round.
+/// The stretches that are nearly full now, by their addresses. Each has the number of looks until its next try.
 fn look(before: &FxHashMap<usize, u8>) -> FxHashMap<usize, u8> {
     let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    let aged = |start| (start, before.get(&start).map_or(0, |age| age % LOOKS_PER_TRY + 1));
-    stretches_of(&maps).filter(|&start| is_nearly_full(start)).map(aged).collect()
+    let count_down = |start| {
+        let resident = resident_pages(start);
+        let most = if resident < SMALL_PAGES { LOOKS_PER_TRY } else { LOOKS_WHILE_WHOLE };
+        let looks = before.get(&start).map_or(1, |looks| most.min(looks.saturating_sub(1)));
+        (resident as f64 >= SMALL_PAGES as f64 * LEAST_RESIDENT).then_some((start, looks))
+    };
+    stretches_of(&maps).filter_map(count_down).collect()
 }
 
 /// Where a huge page would fit in code, or in private memory that has no name. See proc_pid_maps(5).
@@ -84,12 +90,11 @@ fn stretches_of(maps: &str) -> impl Iterator<Item = usize> {
     maps.lines().filter_map(stretches).flatten().map(|number| number * HUGE_BYTES)
 }
 
-fn is_nearly_full(start: usize) -> bool {
+fn resident_pages(start: usize) -> usize {
     let (start, mut pages) = (ptr::without_provenance_mut(start), [0_u8; SMALL_PAGES]);
     // SAFETY: the kernel checks the range, and writes only a byte for each of its small pages.
     let is_mapped = unsafe { libc::mincore(start, HUGE_BYTES, pages.as_mut_ptr()) } == 0;
-    let resident = pages.iter().filter(|flags| *flags & 1 == 1).count();
-    is_mapped && resident as f64 >= SMALL_PAGES as f64 * LEAST_RESIDENT
+    pages.iter().filter(|flags| is_mapped && *flags & 1 == 1).count()
 }
 
 /// A thread that touches the stretch waits while the kernel copies it, for under a millisecond. A virtual machine's
@@ -130,17 +135,17 @@ mod tests {
     }
 
     #[test]
-    fn a_full_stretch_ages_with_each_look_and_keeps_its_bytes_in_a_collapse() {
+    fn a_full_stretch_is_due_at_its_second_look_and_keeps_its_bytes_in_a_collapse() {
         if rustix::param::page_size() * SMALL_PAGES != HUGE_BYTES {
             return;
         }
         let memory = Vec::from_iter((0..2 * HUGE_BYTES).map(|it| (it % 251) as u8));
         let start = memory.as_ptr().addr().next_multiple_of(HUGE_BYTES);
         let first = look(&FxHashMap::default());
-        assert_eq!((first[&start], look(&first)[&start]), (0, 1));
+        assert_eq!((first[&start], look(&first)[&start]), (1, 0));
         // Not every kernel can.
         let _ = collapse(start);
         assert!(memory.iter().enumerate().all(|(at, byte)| usize::from(*byte) == at % 251));
-        assert!(!is_nearly_full(0));
+        assert_eq!(resident_pages(0), 0);
     }
 }

@@ -393,8 +393,10 @@ pub(crate) mod huge_pages {
     pub(crate) const CPU_PER_LOOK: Duration = ms(400);
     /// The share of a stretch that must be in use. The rest is what a huge page wastes.
     pub(crate) const LEAST_RESIDENT: f64 = 0.875;
-    /// Each stretch is collapsed again after so many looks. That costs little unless it was split.
+    /// A stretch that was refused or split is collapsed again after so many looks.
     pub(crate) const LOOKS_PER_TRY: u8 = 8;
+    /// Any other after so many, in case a hole has come and gone unseen.
+    pub(crate) const LOOKS_WHILE_WHOLE: u8 = 64;
     /// So no message waits for two of them.
     pub(crate) const BETWEEN_COLLAPSES: Duration = ms(20);
 }
