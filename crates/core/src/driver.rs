@@ -56,6 +56,8 @@ pub enum Event {
     Overdue(work::JobId),
     /// The thread that drives the node has used this much more CPU time. A driver needn't say.
     CpuUsed(Duration),
+    /// It has had work and no core for this much longer. A driver needn't say.
+    CoreAwaited(Duration),
     /// The links have carried this many more bytes to peers.
     BytesSent(u64),
     /// For lack of time, the driver has yet to hand in mail that came this long ago. It needn't say.

@@ -48,12 +48,17 @@ pub(crate) struct Stopwatch {
     cpu: (Instant, Duration),
     /// How much of that has been taken.
     cpu_taken: Duration,
+    /// How long its steps and its late wake-ups have taken since that moment.
+    laps: Duration,
+    /// How much of such times it had no core for, and has yet to be taken.
+    without_a_core: Duration,
 }
 
 impl Stopwatch {
     pub(crate) fn new(thread: &'static str) -> Self {
         let (now, cpu) = (Instant::now(), cpu_time().unwrap_or_default());
-        Self { thread, lap_began: now, cpu: (now, cpu), cpu_taken: cpu }
+        let (laps, without_a_core) = Default::default();
+        Self { thread, lap_began: now, cpu: (now, cpu), cpu_taken: cpu, laps, without_a_core }
     }
 
     /// The CPU time that the thread is known to have used since the last call, if any.
@@ -62,15 +67,24 @@ impl Stopwatch {
         self.cpu.1.checked_sub(taken).filter(|time| !time.is_zero())
     }
 
+    /// Since the last call. It misses the wait after a wake-up that was not planned.
+    pub(crate) fn take_time_without_a_core(&mut self) -> Duration {
+        std::mem::take(&mut self.without_a_core)
+    }
+
     /// Ends a step, and returns the time.
     pub(crate) fn lap(&mut self, step: &str) -> Instant {
         let now = Instant::now();
         let took = now - std::mem::replace(&mut self.lap_began, now);
+        self.laps += took;
         if now - self.cpu.0 > SHORTEST_STALL / 2 {
             let cpu = cpu_time();
             let waited = cpu.is_some_and(|cpu| cpu.saturating_sub(self.cpu.1) < took / 2);
             let how = if waited { ", mostly without a core" } else { "" };
             note(took, || format!("{} {step}{how}", self.thread));
+            let laps = std::mem::take(&mut self.laps);
+            let used = cpu.map_or(laps, |cpu| cpu.saturating_sub(self.cpu.1));
+            self.without_a_core += laps.saturating_sub(used);
             self.cpu = (now, cpu.unwrap_or_default());
         }
         now
@@ -91,4 +105,16 @@ fn cpu_time() -> Option<Duration> {
 #[cfg(not(linux))]
 fn cpu_time() -> Option<Duration> {
     None
+}
+
+#[cfg(all(test, linux))]
+#[test]
+fn a_sleep_counts_as_time_without_a_core_only_beyond_its_deadline() {
+    let (mut stopwatch, span) = (Stopwatch::new("a test"), SHORTEST_STALL);
+    let began = Instant::now();
+    std::thread::sleep(span * 3);
+    let woke = stopwatch.wake(began + span);
+    let late = stopwatch.take_time_without_a_core();
+    assert!((span..=woke - began - span).contains(&late), "{late:?}");
+    assert_eq!(stopwatch.take_time_without_a_core(), Duration::ZERO);
 }

@@ -328,6 +328,8 @@ pub(crate) mod event_loop {
     pub(crate) const OWN_JOBS_TIME: Duration = ms(1);
     /// A job is cheap if more than this many like it would fit into that time.
     pub(crate) const CHEAP_JOBS_IN_A_PASS: u32 = 10;
+    /// On a long commit interval it goes in so many steps, unless a setting says.
+    pub(crate) const STEPS_PER_INTERVAL: u32 = 8;
     /// It makes a pass this often even if nothing is due.
     pub(crate) const LONGEST_SLEEP: Duration = secs(1);
     /// The time slice of the threads that players wait for. Linux allows no shorter one.

@@ -207,6 +207,12 @@ impl Plan {
         if rng.u8(..4) == 0 {
             plan.pools = Pools::draw(rng);
         }
+        // Then a slow node doubles its commit interval.
+        let rng = &mut Rng::with_seed(seed ^ 0x6265_6174);
+        if rng.u8(..3) == 0 {
+            plan.config.tuning.log.few_clients = 0;
+            plan.config.commit_doublings = pick(rng, &[2, 6]);
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.

@@ -204,6 +204,8 @@ pub struct Config {
     pub commit_interval: Duration,
     /// How many times a node that has CPU to spare may halve that.
     pub commit_halvings: u32,
+    /// How many times one that lacks CPU time may double it.
+    pub commit_doublings: u32,
     /// How long a node may start turns after its last commit.
     pub lease: Duration,
     /// How long a node may be silent before its peers declare it dead. It must be longer than
@@ -375,6 +377,7 @@ impl Default for Config {
             replicas: 3,
             commit_interval: Duration::from_millis(2),
             commit_halvings: 2,
+            commit_doublings: 2,
             lease: Duration::from_millis(1200),
             failure_timeout: Duration::from_millis(1500),
             session_timeout: Duration::from_secs(120),

@@ -1,11 +1,12 @@
 //! How often a node commits: as often as its spare CPU and its replicas allow.
 //!
 //! A batch costs the same wake-ups and syncs whatever is in it, and a message waits for the next one. So a node
-//! halves its interval while that is cheap, and doubles it again when it gets busy. All intervals divide the
-//! configured one, so nodes at different commit intervals still cut batches together, and share syncs.
+//! halves its interval while that is cheap, and doubles it again when it gets busy. Each interval divides all
+//! longer ones, so nodes at different commit intervals still cut batches together, and share syncs.
 //!
 //! Many clients who each send rarely would get a commit for nearly every message, and don't notice a millisecond.
-//! So their node keeps the configured interval.
+//! So their node keeps the configured interval. While its loop waits for a core, it even doubles that, since those
+//! waits delay its players far more than a longer interval does. `journal/long-beats.md` has the figures.
 
 use std::time::Duration;
 
@@ -13,14 +14,22 @@ use super::{Mean, Overload};
 use crate::api::beat::Beat;
 use crate::api::config::Config;
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::log::{BUSY_LOOP, EAGER_NEWS_PER_SECOND, FEW_CLIENTS, REAL_TIME_LINGERS};
+use crate::api::tuning::log::{
+    BUSY_LOOP, DOUBLED_INTERVALS_PER_LEASE, EAGER_NEWS_PER_SECOND, REAL_TIME_LINGERS, SHORTAGE,
+    SHORTAGE_TICKS,
+};
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
 pub(crate) struct CommitInterval {
+    /// At least one of these is 0.
     halvings: u32,
+    doublings: u32,
+    /// The share of the last few ticks for which the loop has waited for a core.
+    shortage: f64,
     /// What was measured in this tick, and when that began.
     pub(crate) loop_cpu: Duration,
+    pub(crate) core_awaited: Duration,
     pub(crate) commit: Mean,
     /// How much news came for the node's clients, and how many clients it has.
     pub(crate) news: u64,
@@ -33,12 +42,13 @@ pub(crate) struct CommitInterval {
 
 impl CommitInterval {
     fn interval(&self, config: &Config) -> Duration {
-        config.commit_interval / (1 << self.halvings)
+        config.commit_interval * (1 << self.doublings) / (1 << self.halvings)
     }
 
     pub(crate) fn beat(&self, config: &Config, overload: &Overload, now: Instant) -> Beat {
         Beat {
             interval: self.interval(config),
+            doublings: self.doublings,
             has_real_time: now < self.real_time_until,
             is_starved: self.lacks_a_core && overload.retry_after(now).is_some(),
         }
@@ -46,7 +56,7 @@ impl CommitInterval {
 
     /// The node has passed input on to a real-time actor, or has run one.
     pub(crate) fn note_real_time(&mut self, now: Instant) {
-        self.real_time_until = now + REAL_TIME_LINGERS;
+        (self.real_time_until, self.doublings) = (now + REAL_TIME_LINGERS, 0);
     }
 
     /// Half the interval takes twice the CPU at most, so one step doesn't call for the step back. An interval
@@ -57,15 +67,38 @@ impl CommitInterval {
         self.lacks_a_core = peak_wait >= TICK && busy < BUSY_LOOP;
         let (interval, commit) = (self.interval(config), self.commit.take().unwrap_or_default());
         let news_per_second = std::mem::take(&mut self.news) as f64 / span.as_secs_f64();
-        let are_clients_patient = self.clients > FEW_CLIENTS
-            && news_per_second < self.clients as f64 * EAGER_NEWS_PER_SECOND;
-        if are_clients_patient || busy > BUSY_LOOP || commit > interval * 2 {
+        let has_many_clients = self.clients > config.tuning.log.few_clients;
+        let are_clients_patient =
+            has_many_clients && news_per_second < self.clients as f64 * EAGER_NEWS_PER_SECOND;
+        self.follow_shortage(config, span, has_many_clients && now >= self.real_time_until);
+        if self.doublings > 0 {
+            self.halvings = 0;
+        } else if are_clients_patient || busy > BUSY_LOOP || commit > interval * 2 {
             self.halvings = self.halvings.saturating_sub(1);
         } else if busy < BUSY_LOOP / 2.0
             && commit < interval * 3 / 4
             && self.halvings < config.commit_halvings
         {
             self.halvings += 1;
+        }
+    }
+
+    /// Each step needs ticks of its own, which show what the last one has done.
+    fn follow_shortage(&mut self, config: &Config, span: Duration, may_double: bool) {
+        let awaited = std::mem::take(&mut self.core_awaited).div_duration_f64(span).min(1.0);
+        self.shortage += (awaited - self.shortage) / SHORTAGE_TICKS;
+        let doubled = config.commit_interval * (2 << self.doublings);
+        let fits =
+            !doubled.is_zero() && doubled <= TICK.min(config.lease / DOUBLED_INTERVALS_PER_LEASE);
+        let doublings = if !may_double || self.shortage < SHORTAGE.start {
+            self.doublings.saturating_sub(1)
+        } else if self.shortage > SHORTAGE.end && fits {
+            config.commit_doublings.min(self.doublings + 1)
+        } else {
+            self.doublings
+        };
+        if std::mem::replace(&mut self.doublings, doublings) != doublings {
+            self.shortage = SHORTAGE.start.midpoint(SHORTAGE.end);
         }
     }
 }
@@ -103,6 +136,51 @@ mod tests {
             commit_interval.interval(&config).as_micros()
         };
         assert_eq!([(2000, 50), (2000, 500), (10, 0)].map(interval_us), [2000, 500, 500]);
+    }
+
+    /// The intervals in milliseconds, after ticks in which the loop has waited so many percent of the time.
+    fn intervals(config: &Config, mut node: CommitInterval, percents: &[u32]) -> Vec<u128> {
+        let after = |(percent, ticks): (&u32, u32)| {
+            (node.core_awaited, node.loop_cpu) = (TICK * *percent / 100, TICK / 2);
+            node.tick(config, Duration::ZERO, Instant(0) + TICK * ticks);
+            node.interval(config).as_millis()
+        };
+        percents.iter().zip(1..).map(after).collect()
+    }
+
+    fn with_clients(clients: u64) -> CommitInterval {
+        CommitInterval { clients, ..CommitInterval::default() }
+    }
+
+    #[test]
+    fn the_interval_doubles_while_the_loop_waits_for_a_core_and_not_for_one_stall() {
+        let after = |percents| intervals(&Config::default(), with_clients(2000), percents);
+        assert_eq!(after(&[0, 80, 0, 0]), [2; 4]);
+        assert_eq!(after(&[20; 30]), [2; 30]);
+        assert_eq!(
+            after(&[60, 60, 60, 15, 15, 15, 0, 0, 0, 0, 0, 0]),
+            [2, 4, 8, 8, 8, 8, 8, 8, 4, 4, 4, 2]
+        );
+        assert_eq!(after(&[100; 30])[29], 8);
+    }
+
+    #[test]
+    fn few_clients_real_time_a_short_lease_and_the_setting_each_bound_the_doublings() {
+        let usual = Config::default;
+        let longest = |config, node| intervals(&config, node, &[100; 10])[9];
+        assert_eq!(longest(usual(), with_clients(500)), 2);
+        let mut real_time = CommitInterval { doublings: 2, ..with_clients(2000) };
+        real_time.note_real_time(Instant(0));
+        assert_eq!(intervals(&usual(), real_time, &[100; 10]), [2; 10]);
+        let ms = Duration::from_millis;
+        let configs = [
+            Config { commit_doublings: 0, ..usual() },
+            Config { commit_doublings: 255, ..usual() },
+            Config { commit_interval: ms(49), ..usual() },
+            Config { commit_interval: ms(500), lease: ms(60_000), ..usual() },
+            Config { commit_interval: ms(20), lease: ms(300), ..usual() },
+        ];
+        assert_eq!(configs.map(|it| longest(it, with_clients(2000))), [2, 64, 98, 500, 20]);
     }
 
     #[test]

@@ -27,7 +27,8 @@ impl Lease {
         if !is_empty {
             self.busy_until = cx.after(whole);
         }
-        let fits = |commit| (commit + cx.config.commit_interval) * COMMITS_PER_HALF_LEASE <= half;
+        let interval = cx.beat().stretch(cx.config.commit_interval);
+        let fits = |commit| (commit + interval) * COMMITS_PER_HALF_LEASE <= half;
         let is_short = !cx.is_past(self.busy_until) && cx.pressure.slow_commit().is_some_and(fits);
         let span = if is_short { half } else { whole };
         self.asked_until = self.asked_until.max(cx.after(span));

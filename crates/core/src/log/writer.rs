@@ -363,9 +363,13 @@ impl Log {
         let is_quiet = since_cut > interval * QUIET_INTERVALS;
         let is_time = is_quiet || (since_commit < grace && since_cut > since_commit);
         let due =
-            *self.due.get_or_insert(if is_time { cx.now.instant } else { cx.after(to_commit) });
+            self.due.get_or_insert(if is_time { cx.now.instant } else { cx.after(to_commit) });
+        // A batch takes only so much of a move, so a doubled interval would halve that move's rate.
+        if self.open.len() >= BULK_BATCH_BYTES {
+            *due = cx.after(cx.now.wall.until_multiple_of(cx.config.commit_interval)).min(*due);
+        }
         // Turns that are ready now would otherwise wait for a whole interval.
-        let due = if more_coming { due + grace } else { due };
+        let due = if more_coming { *due + grace } else { *due };
         if !cx.is_past(due) {
             cx.wake_at(due);
         }
@@ -496,5 +500,31 @@ impl Segment {
         {
             replica::write(cx, self.id, index, batch);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::time::{Now, WallTime};
+
+    #[test]
+    fn a_full_batch_does_not_wait_for_a_doubled_interval() {
+        let (config, me) = (Config::default(), Identity::for_test(NodeId(1)));
+        let now = Now { instant: Instant(1_000_000), wall: WallTime(1500) };
+        let cx = &mut Context::new(config.clone(), me, 0, now);
+        cx.commit_interval.clients = 2000;
+        for ticks in 1..=10 {
+            cx.commit_interval.core_awaited = Duration::from_secs(1);
+            cx.commit_interval.tick(&config, Duration::ZERO, Instant(ticks * 100_000));
+        }
+        let mut log = Log { wanted: true, proposed_at: now.instant, ..Log::default() };
+        let waits_us = [1, BULK_BATCH_BYTES].map(|bytes| {
+            log.open.resize(bytes, 0);
+            assert!(!log.is_due(cx, false));
+            log.due.map(|due| due.since(now.instant).as_micros())
+        });
+        assert_eq!(waits_us, [Some(6500), Some(500)]);
     }
 }

@@ -28,6 +28,7 @@ use super::{Commands, EdgeCommand, Translator, pulse::Pulse, translator::Admitte
 use crate::clock::Clock;
 use crate::inbox::{Gathered, Inbox, Input};
 use crate::tuning::clients::{BATCH_BYTES, UNTAKEN_BYTES};
+use crate::tuning::settings::LONGEST_ACK_DELAY;
 
 /// What the threads share. Whoever locks several partitions begins with the lowest.
 pub(super) struct Shared {
@@ -104,10 +105,10 @@ impl Partition {
     pub(super) fn catch_up(&mut self, shared: &Shared, harvest: &mut Harvest) {
         let now = Instant::now();
         self.now = shared.clock.read();
-        self.translator.acks_by = now + shared.ack_delay;
+        let beat = *shared.commands.beat.lock();
+        self.translator.acks_by = now + beat.stretch(shared.ack_delay).min(LONGEST_ACK_DELAY);
         self.translator.is_loop_stuck = shared.pulse.has_stopped(now);
-        self.translator.least_wait =
-            shared.pulse.least_wait().max(shared.commands.beat.lock().is_starved.into());
+        self.translator.least_wait = shared.pulse.least_wait().max(beat.is_starved.into());
         let others = &mut Lender { shared, lent: None };
         self.settle(others, harvest);
         for command in shared.commands.take(self.number) {

@@ -24,8 +24,8 @@ pub(super) struct Reading {
 
 impl Reading {
     pub(super) fn new(interval: Duration, lead: Duration) -> Self {
-        let (now, beat) =
-            (Instant::now(), Beat { interval, has_real_time: false, is_starved: false });
+        let now = Instant::now();
+        let beat = Beat { interval, doublings: 0, has_real_time: false, is_starved: false };
         Self { beat, lead, next: None, counted: (now, 0), off_until: now }
     }
 
@@ -43,7 +43,7 @@ impl Reading {
     /// Notes a look that found this many sockets ready.
     pub(super) fn note(&mut self, sockets: usize, now: Instant, wall: WallTime) {
         let Beat { interval, has_real_time, .. } = self.beat;
-        let lead = self.lead.min(interval / 2);
+        let lead = self.beat.stretch(self.lead).min(interval / 2);
         let is_aligned = self.is_busy(sockets, now)
             && now >= self.off_until
             && !lead.is_zero()

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use decant_core::api::config::Config;
 use serde::Deserialize;
 
-use crate::tuning::settings::LONGEST_ACK_DELAY;
+use crate::tuning::{event_loop::STEPS_PER_INTERVAL, settings::LONGEST_ACK_DELAY};
 
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -13,6 +13,7 @@ pub(crate) struct Protocol {
     replicas: Option<usize>,
     commit_interval_us: Option<u64>,
     commit_halvings: Option<u8>,
+    commit_doublings: Option<u8>,
     read_lead_us: Option<u64>,
     /// Lets a test reach a busy node's threads without the load. It is off by default because each thread
     /// adds wake-ups to every commit. See `journal/cores.md`.
@@ -57,8 +58,8 @@ impl Protocol {
 
     /// On a short commit interval, steps would add more delay than they are worth.
     pub(crate) fn step(&self) -> Option<Duration> {
-        let usual =
-            Some(self.settings().commit_interval / 8).filter(|step| step.as_micros() >= 500);
+        let usual = Some(self.settings().commit_interval / STEPS_PER_INTERVAL)
+            .filter(|step| step.as_micros() >= 500);
         self.step_us.map(Duration::from_micros).or(usual).filter(|step| !step.is_zero())
     }
 
@@ -72,6 +73,7 @@ impl Protocol {
         set(&mut config.replicas, self.replicas);
         set(&mut config.commit_interval, self.commit_interval_us.map(Duration::from_micros));
         set(&mut config.commit_halvings, self.commit_halvings.map(u32::from));
+        set(&mut config.commit_doublings, self.commit_doublings.map(u32::from));
         set(&mut config.lease, self.lease_ms.map(Duration::from_millis));
         set(&mut config.failure_timeout, self.failure_timeout_ms.map(Duration::from_millis));
         set(&mut config.session_timeout, self.session_timeout_ms.map(Duration::from_millis));

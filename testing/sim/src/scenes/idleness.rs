@@ -7,7 +7,7 @@ use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::Deed;
-use crate::world::World;
+use crate::world::{Slowness, World};
 
 const ACTORS: u32 = 24;
 
@@ -123,6 +123,32 @@ fn small_turns_run_together_before_a_distant_commit_and_do_not_miss_it() {
         world.until("the answers", |world| seats.iter().all(|it| world.is_answered(*it)))?;
         let took = world.now() - began;
         ensure!(took < INTERVAL * 3 / 2, Progress, "the answers took {took} µs");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_waits_for_a_core_commits_less_often_until_that_has_passed() {
+    const INTERVAL: Duration = Duration::from_millis(2);
+    let with_many_clients = |plan: &mut Plan| {
+        with_many_actors(plan);
+        (plan.config.commit_interval, plan.config.commit_halvings) = (INTERVAL, 0);
+        plan.config.tuning.log.few_clients = 0;
+    };
+    tell_with(with_many_clients, |world| {
+        world.place(SAVED, 0)?;
+        let seat = world.sit(SAVED)?;
+        for (pass, longest) in [(3 * MILLISECOND, INTERVAL * 4), (0, INTERVAL)] {
+            let slowness = Slowness { until: Micros::MAX, pass, ..Slowness::default() };
+            world.machines.iter_mut().for_each(|machine| machine.slowness = slowness);
+            let until = world.now() + 3 * SECOND;
+            while world.now() < until {
+                world.ask(seat, Deed::Nothing)?;
+            }
+            let nodes = world.machines.iter().filter_map(|machine| machine.process.as_ref());
+            let found = nodes.map(|it| it.node.beat().interval).max();
+            ensure!(found == Some(longest), Progress, "the longest interval is {found:?}");
+        }
         Ok(())
     });
 }

@@ -367,6 +367,10 @@ impl World {
             self.detail(|| format!("n{host} <- {event:?}"));
             process.node.handle(began, event);
         }
+        if slowness.pass > 0 {
+            let awaited = std::time::Duration::from_micros(slowness.pass.min(since));
+            process.node.handle(began, Event::CoreAwaited(awaited));
+        }
         process.hear_hosts(began);
         let mut turns = self.draw_steps(host);
         self.report_memory(&mut process, began);

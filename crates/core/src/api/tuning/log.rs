@@ -9,6 +9,8 @@ variable! {
     /// The most batches in flight. More would only queue at a slow disk, where one larger batch is
     /// cheaper.
     batches_in_flight: usize = 2, drawn from 1 => 8;
+    /// With no more clients than this, a batch has so few messages that a longer interval would only delay them.
+    few_clients: u64 = 500;
     /// An idle node commits an empty batch this many times in a lease, to keep it.
     renewals_per_lease: u32 = 3, drawn from 3 => 6;
     /// How long after a commit was due a batch may still be cut for it.
@@ -45,9 +47,15 @@ variable! {
 /// A node commits less often while its event loop takes more than this share of a core, and more often
 /// below half of that.
 pub(crate) const BUSY_LOOP: f64 = 0.6;
-/// A node with more clients than this commits more often only if each gets so much news in a second.
-pub(crate) const FEW_CLIENTS: u64 = 500;
+/// A node with many clients commits more often only if each gets so much news in a second.
 pub(crate) const EAGER_NEWS_PER_SECOND: f64 = 2.0;
+/// It doubles its commit interval while its loop waits for a core for a greater share of the time than this, and
+/// goes back at a smaller one. A doubling halves the wake-ups that wait, so the two are further apart than that.
+pub(crate) const SHORTAGE: std::ops::Range<f64> = 0.08..0.25;
+/// That share is a mean of about so many ticks.
+pub(crate) const SHORTAGE_TICKS: f64 = 4.0;
+/// No doubled interval is longer than a tick, or than one such part of the lease.
+pub(crate) const DOUBLED_INTERVALS_PER_LEASE: u32 = 12;
 /// A log that has cut no batch for this many intervals doesn't wait for the beat.
 pub(crate) const QUIET_INTERVALS: u32 = 4;
 /// For this long after a real-time input, a node leaves no socket unread until its next commit.
