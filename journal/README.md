@@ -130,6 +130,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Starvation](starvation.md): the costs that don't shrink with a node's CPU time, and what each cut gained.
 - [Lateness](lateness.md): the frames and links that a late cluster made, and why a starved node lost its connections.
 - [Links that each carry little](cheap-links.md): what their writes carry, what was made cheaper, and why not UDP or a header.
+- [A longer beat](long-beats.md): doubling the commit interval while a node waits for a core, and what a pass costs.
 - [Any message can go through a third node](detours.md): numbered ways, and deaths while two zones have lost each other.
 - [Turns at a gateway's pools](turns-at-the-pools.md): who gets room next, when input or output is short.
 - [Credit on links](link-credit.md): how a node bounds the mail that its peers send it, and why flow control got no shorter.
