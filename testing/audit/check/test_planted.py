@@ -237,10 +237,11 @@ class Planted(Planting):
             self.assertEqual(summary.findings.violations["connection_broke"], count)
 
     def test_or_at_the_door_that_a_harmed_node_was_taking(self):
-        for doors, end, count in ((["wss://a"], 9, 0), (["wss://b"], 9, 1), (["wss://a"], 3, 1)):
+        move = {"url": "wss://a", "from": "n1", "died": 4.5}
+        for change, end, count in (({}, 9, 0), ({"url": "wss://b"}, 9, 1), ({"from": "n3"}, 9, 1), ({"died": 3.5}, 9, 1), ({}, 3, 1)):
             summary = verdict.Summary()
             summary.breaks = [Break(4, 5, "player", False, "n1", "reset", door="wss://a")]
-            verdict.judge_breaks(summary, [{"start": 0, "end": end, "victims": ["n2"], "doors": doors}])
+            verdict.judge_breaks(summary, [{"start": 0, "end": end, "victims": ["n2"], "doors": [{**move, **change}]}])
             self.assertEqual(summary.findings.violations["connection_broke"], count)
 
     def test_a_restored_ledger(self):

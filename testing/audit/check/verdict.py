@@ -87,15 +87,17 @@ def judge_bounds(summary, episode):
 def judge_breaks(summary, episodes):
     """A connection may break only if the node that held it was harmed meanwhile.
 
-    A client hears of its socket's move only from the new node, so the node that its door was moving to counts too.
+    A client hears of its socket's move only from the new node. So one that has heard nothing since that node died may have been there.
+    Only an episode that can't know where the sockets are notes such `doors`.
     """
     for broken in summary.breaks:
         during = [each for each in episodes if each["start"] <= broken.end and broken.start <= each["end"]]
         victims = {victim for episode in during for victim in episode["victims"]}
         if broken.why == "silent" and not broken.plain:
             victims.update(node for episode in during for node in episode.get("silenced", ()))
-        has_lost_its_door = any(broken.door in episode.get("doors", ()) for episode in during)
-        if not (has_lost_its_door or (victims and broken.node in (None, *victims))):
+        moves = [move for episode in during for move in episode.get("doors", ())]
+        may_have_moved = any((move["url"], move["from"]) == (broken.door, broken.node) and broken.start <= move["died"] for move in moves)
+        if not (may_have_moved or (victims and broken.node in (None, *victims))):
             summary.findings.add("connection_broke", broken.end, f"{broken.client} at {broken.node}: {broken.why} {broken.details}".strip())
 
 

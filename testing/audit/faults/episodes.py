@@ -253,7 +253,7 @@ def death_after_uncordon(stage):
     stage.uncordon(node)
     stage.sleep(2)
     stage.promise(NODE_LOST_S)
-    stage.kill(node)
+    stage.kill_a_taker_of_doors(node, witness=stage.nodes[1])
     stage.sleep(LOST_FOR_S)
 
 

@@ -134,7 +134,6 @@ class Stage:
 
     def kill(self, *nodes):
         """Kills the process and leaves its kernel to answer, or switches the machine off."""
-        self.background.submit(self.note_doors, self.episode, nodes)
         if self.random.random() < 0.5:
             self.harm("kill", *nodes)
             self.cluster.kill(*nodes)
@@ -142,11 +141,13 @@ class Stage:
             self.harm("switch off", *nodes)
             self.cluster.switch_off(*nodes)
 
-    def note_doors(self, episode, victims):
-        """Notes the doors that these nodes have or are taking. It runs beside the kill, so that the kill's timing stays."""
-        for witness in [node for node in self.nodes if node not in victims][:1]:
-            doors = (self.cluster.get(witness, "/v1/cluster") or {}).get("doors", [])
-            episode["doors"] += [door["url"] for door in doors if door["owner"] in victims]
+    def kill_a_taker_of_doors(self, node, witness):
+        """Kills a node, and notes the doors that were on their way to it. It asks beside the kill, so that the kill's timing stays."""
+        view = self.background.submit(self.cluster.get, witness, "/v1/cluster")
+        self.kill(node)
+        died = time.time()
+        doors = [door for door in (view.result() or {}).get("doors", []) if door["owner"] == node and door["moving_from"]]
+        self.episode["doors"] += [{"url": door["url"], "from": door["moving_from"], "died": died} for door in doors]
 
     def kill_everything(self):
         self.harm("kill the directory and", *self.nodes)
