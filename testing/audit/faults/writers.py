@@ -68,7 +68,7 @@ class Writer:
         self.stage.spoil_disk(self.name, "empty")
         self.stage.sleep(LOST_FOR_S)
 
-    def expect_named(self, replica, since):
+    def expect_named_unless_safe(self, replica, since):
         def drain():
             return self.stage.drain_status(replica) or {}
 
@@ -76,12 +76,13 @@ class Writer:
             status = drain()
             return status and status["actors_left"] == status["connections_left"] == 0
 
-        def is_named():
-            return f" of {self.name}" in (drain().get("blocked") or "")
+        def is_named_or_safe():
+            status = drain()
+            return status.get("safe") or f" of {self.name}" in (status.get("blocked") or "")
 
         if not wait_for(is_empty, since + DRAIN_S - time.time()):
             self.stage.flag("drain", f"{replica} was not empty after {DRAIN_S} s: {drain()}")
-        elif not wait_for(is_named, NAMED_S):
+        elif not wait_for(is_named_or_safe, NAMED_S):
             self.stage.flag("drain", f"{replica} was empty for {NAMED_S} s, and didn't name {self.name}: {drain()}")
         self.stage.say(f"after {time.time() - since:.1f} s {replica} says: {drain().get('blocked')}")
 
@@ -170,16 +171,16 @@ def cancels(stage, writer):
 
 
 def from_replica_too(stage, writer):
-    """The documented exception. Once the two reach each other again it is over, though the directory stays cut."""
+    """The two can speak only through a third node. The drain must end while both cuts last, and the log must do without that disk."""
     replica = writer.some_replica()
     stage.promise(None)
     stage.separate([writer.name], [DIRECTORY, replica])
     since = stage.drain(replica)
-    writer.expect_named(replica, since)
-    stage.rejoin([writer.name], [replica])
+    writer.expect_named_unless_safe(replica, since)
     stage.promise(NODE_LOST_S)
     writer.retire(orders={replica: since})
     stage.sleep(3)
+    writer.die()
 
 
 def among_strangers(stage, writer):
