@@ -7,7 +7,7 @@ use super::handoff::{quick_game, sit_at_neighbours};
 use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
-use crate::game::Deed;
+use crate::game::{Deed, address};
 use crate::world::{Host, Slowness, World};
 
 impl World {
@@ -125,6 +125,33 @@ fn a_turn_that_grows_long_behind_the_fence_runs_once_and_keeps_no_neighbour_wait
         let runs = world.runs_of_last_message(seat);
         ensure!(runs == 1, OneOwner, "the message ran on {runs} nodes at once");
         ensure!(waited < SECOND / 2, Undisturbed, "the neighbour waited {waited} µs");
+        Ok(())
+    });
+}
+
+/// A move stops a shard's slow actors first, and then waits for all of their turns.
+#[test]
+#[should_panic(expected = "the slow neighbour waited")]
+fn known_issue_a_long_turn_in_a_move_keeps_no_slow_neighbour_waiting() {
+    let in_move_units = |plan: &mut crate::Plan| {
+        quick_game(plan);
+        plan.config.tuning.placement.few_actors = 0;
+    };
+    tell_with(in_move_units, |world| {
+        let [neighbour, seat] = sit_at_neighbours(world)?;
+        let source = world.owner(KEEPER)?;
+        world.order(source, Command::Park(Phase::Prepared));
+        world.ask(seat, Deed::Nothing)?;
+        world.order_drain(source, Command::Drain);
+        world.until_step("accepted")?;
+        world.run_for(SECOND / 10)?;
+        world.begin_a_turn_of(4 * SECOND, source, seat, Deed::Nothing)?;
+        world.slow_actor = Some((address(KEEPER), 50 * MILLISECOND));
+        world.order(source, Command::Unpark);
+
+        let [waited] = world.longest_waits([neighbour], 6 * SECOND)?;
+        world.until_safe(source, 20 * SECOND)?;
+        ensure!(waited < SECOND / 2, Undisturbed, "the slow neighbour waited {waited} µs");
         Ok(())
     });
 }
