@@ -22,7 +22,20 @@ Its twin with one message, which had been seen at 80 to 87, took 68 to 84 MB in 
 **A fourth cause, found later.** The twins still took 55 to 104 MB on a crowded machine, and failed in 3 runs of 13. Samples of page faults with their stacks put 20 to 45 MB in one list: the mail that waited for the
 busy actor's next visit. The pool counts a tiny message as 68 bytes, and lets 120,000 into that list. Each connection that ends makes room in the gateway for the next one's, so the gateway's pool doesn't bound them.
 The list now holds `mailbox_bytes` by its true size, and further senders are called back as for any lack of room. The three tests then took 69 to 96 MB in 24 runs.
-The mailbox itself took 61,000 such messages, at 224 bytes each, and is now full with 14,000. That gave 64 to 87 MB in 15 runs, which is less than the arithmetic had promised. The rest wasn't traced.
+The mailbox itself took 61,000 such messages, at 224 bytes each, and is now full with 14,000. That gave 64 to 87 MB in 15 runs, which is less than the arithmetic had promised.
+
+**A fifth cause: lists that double.** With eight partitions on a crowded machine, the test with two messages took 76 to 107 MB in six runs, and failed once. With an allocator that returns each freed page at once, it took 39 to 47.
+So half of the growth was freed memory. Small blocks break that up, and the next list of megabytes then needs fresh pages. Page faults named four such lists:
+
+| list | fresh pages | remedy | then |
+| --- | --- | --- | --- |
+| a partition's events, which gave their room back after each message | 31 MB | It keeps that room for a second. | 8 to 16 MB |
+| a partition's mail for the loop | 18 MB | It is held in chunks. | 6 to 11 MB |
+| a lent host's inputs | 12 MB | The same. | about 1 MB |
+| the mail for an actor's next visit, whose limit lay just beyond a doubling | 13 MB, and 22 to 27 after those three remedies | It ends at 7,000 messages, half a mailbox. | not measured alone |
+
+The first three remedies gave 70 to 89 MB for the three tests, in 19 runs. All four gave 46 to 77 MB in 94 runs of 96, with a median of about 65. The other two took 81 and 97. We couldn't repeat those under the profiler.
+By reading, nothing slows the loop down while a lent host's thread gets no core, so its inputs could pile up then. The allocator's settings were left alone, since they [prevent stalls](../stalls.md).
 
 **The cost.** What such a client had sent was never acknowledged, and nearly all of it was dropped before too. After a move, a gateway with over 4,096 messages
-waiting takes a pass more for each further 4,096.
+waiting takes a pass more for each further 4,096. If over 7,000 messages reach an actor during one visit, the senders of the rest are called back, which costs them a round trip.

@@ -3,7 +3,7 @@
 use decant_wire::Address;
 
 use crate::api::client::ClientEvent;
-use crate::api::tuning::mail::{ITEMS_PER_CHUNK, PREFETCHED_EVENTS};
+use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::context::partition::Context;
 use crate::driver::{Action, Event};
 use crate::gateway::{self, Gateway};
@@ -101,8 +101,7 @@ impl Partition {
         }
         let has_news = !self.outbox.mail.is_empty() || !self.cx.reports.is_empty();
         (std::mem::take(&mut self.may_report) && has_news).then(|| {
-            // The next pass likely has as much, unless this is a burst.
-            let next = Vec::with_capacity(self.outbox.mail.len().min(ITEMS_PER_CHUNK));
+            let next = self.outbox.mail.successor();
             let mail = std::mem::replace(&mut self.outbox.mail, next);
             let reports = std::mem::take(&mut self.cx.reports);
             Action::Report(Reports { mail, reports, ..self.outbox })

@@ -158,6 +158,8 @@ pub(crate) mod clients {
     /// A pass reads no further socket once it has gathered this much. Small frames take many times their
     /// size as events, so its time alone would let it go far beyond that limit.
     pub(crate) const BATCH_BYTES: usize = UNTAKEN_BYTES / 4;
+    /// A partition keeps the room for a burst of events for this long.
+    pub(crate) const BURST_ROOM_KEPT: Duration = secs(1);
     /// A node has a partition for each core beside its event loop's, but no more than that one loop can keep busy.
     pub(crate) const MOST_PARTITIONS: usize = 8;
     /// The partitions get more threads once those that they have work for this part of their time.

@@ -7,7 +7,7 @@ use super::Hosts;
 use super::exchange::{Batch, Orders};
 use super::partition::{HostOrder, HostPartition, Input};
 use super::queues::{Member, Place};
-use crate::api::tuning::mail::{ITEMS_PER_CHUNK, PREFETCHED_EVENTS};
+use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::context::{Budget, Context};
 use crate::driver::Action;
 use crate::ids::HostNumber;
@@ -224,8 +224,7 @@ impl Hosts {
             if is_recalled || (matches!(member.place, Place::Lent) && self.has_orders(cx, member)) {
                 let orders = self.take_orders(cx, host);
                 let member = &mut self.members[host.index()];
-                // The next pass likely has as many, unless these are a burst.
-                member.inbox.reserve(orders.inputs.len().min(ITEMS_PER_CHUNK));
+                member.inbox = orders.inputs.successor();
                 let brings_turns = orders.inputs.iter().any(|it| matches!(it, Input::Mail(_)));
                 member.reported.summary.expects_turns |= brings_turns;
                 is_recalled.then(|| member.place = Place::Returning);

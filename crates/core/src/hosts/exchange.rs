@@ -1,6 +1,7 @@
 //! What passes between the control loop and a host, and how a host is driven.
 
 use std::collections::VecDeque;
+use std::vec::Drain;
 
 use super::partition::{HostOrder, HostPartition, Input};
 use crate::api::operator::MemoryAudit;
@@ -12,6 +13,7 @@ use crate::host::{Pages, Patients, Summary};
 use crate::ids::HostNumber;
 use crate::jobs::JobResult;
 use crate::log::{ChunkNumber, LogStatus};
+use crate::queue::Chunks;
 use crate::time::{Instant, Now};
 
 /// What the control loop has for one host after a pass.
@@ -20,7 +22,7 @@ pub struct Orders {
     pub(super) log: LogStatus,
     /// The log has committed the host's chunks up to this one, and their outputs have left.
     pub(super) committed: ChunkNumber,
-    pub(super) inputs: Vec<Input>,
+    pub(super) inputs: Chunks<Input>,
     pub(super) given_at: Instant,
     /// Whether the loop takes it that turns will follow from them.
     pub(super) brings_turns: bool,
@@ -52,7 +54,7 @@ impl HostPartition {
     }
 
     /// Returns the emptied list of inputs.
-    pub(super) fn obey_and_keep_room(&mut self, now: Now, mut orders: Orders) -> Vec<Input> {
+    pub(super) fn obey_and_keep_room(&mut self, now: Now, mut orders: Orders) -> Chunks<Input> {
         // Outputs that are made after a commit leave at once, and must not overtake those that waited for it.
         if self.journal.holds_outputs_upto(orders.committed) {
             self.end_batch();
@@ -61,19 +63,19 @@ impl HostPartition {
         self.journal.follow(orders.log, orders.committed);
         self.outbox.is_recalled = orders.is_recalled;
         self.outbox.told.iter_mut().for_each(|it| it.expects_turns |= orders.brings_turns);
-        self.take_all(&mut orders.inputs);
+        orders.inputs.empty_into(|chunk| self.take_all(chunk));
         orders.inputs
     }
 
     /// Takes in the results of some of its [jobs](Self::poll_job). Any may go to the node instead, as events.
     pub fn take_results(&mut self, now: Now, results: impl Iterator<Item = Done>) {
         self.cx.read_clocks(now);
-        self.take_all(&mut results.map(|done| Input::Done(done.id, done.result)).collect());
+        let mut inputs = Vec::from_iter(results.map(|done| Input::Done(done.id, done.result)));
+        self.take_all(inputs.drain(..));
     }
 
-    fn take_all(&mut self, inputs: &mut Vec<Input>) {
+    fn take_all(&mut self, mut inputs: Drain<Input>) {
         self.cx.wake_now();
-        let mut inputs = inputs.drain(..);
         while let Some(next) = inputs.as_slice().chunks(PREFETCHED_EVENTS).next() {
             self.prefetch(next);
             for input in inputs.by_ref().take(PREFETCHED_EVENTS) {

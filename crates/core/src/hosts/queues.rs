@@ -18,13 +18,14 @@ use crate::jobs::JobResult;
 use crate::load::Load;
 use crate::log::{ChunkNumber, LogStatus, Uncommitted};
 use crate::mail::Envelope;
+use crate::queue::Chunks;
 
 /// One host, and what the node knows of it.
 #[derive(Default)]
 pub(super) struct Member {
     pub(super) place: Place,
     /// What it gets with its next orders, and what it got with the last.
-    pub(super) inbox: Vec<Input>,
+    pub(super) inbox: Chunks<Input>,
     pub(super) told: Option<Conditions>,
     pub(super) told_log: LogStatus,
     pub(super) told_committed: ChunkNumber,

@@ -174,8 +174,8 @@ impl Partitions {
 
     /// Sends a partition's mail, and takes in its reports.
     pub(crate) fn hear(&mut self, cx: &mut Context, batch: Reports) -> Vec<Cut> {
-        let (Reports { partition, mail, reports }, mut cuts) = (batch, Vec::new());
-        mail.into_iter().for_each(|(to, traffic)| cx.send(to, traffic));
+        let (Reports { partition, mut mail, reports }, mut cuts) = (batch, Vec::new());
+        mail.empty_into(|chunk| chunk.for_each(|(to, traffic)| cx.send(to, traffic)));
         for report in reports {
             match report {
                 Report::Tally(tally) => self.all[partition].tally = tally,

@@ -18,6 +18,7 @@ use crate::cluster::routes::{Change, Route};
 use crate::ids::{ActorId, AddressKey, ConnectionId, NodeId, Range, SessionId};
 use crate::mail::Dispatch;
 use crate::mail::resend::Silence;
+use crate::queue::Chunks;
 
 /// What the control loop has for one partition after a pass.
 #[derive(Debug, Default)]
@@ -33,7 +34,7 @@ pub struct Instructions {
 #[derive(Debug, Default)]
 pub struct Reports {
     pub(crate) partition: usize,
-    pub(crate) mail: Vec<(NodeId, Traffic)>,
+    pub(crate) mail: Chunks<(NodeId, Traffic)>,
     pub(crate) reports: Vec<Report>,
 }
 

@@ -27,7 +27,7 @@ use parking_lot::{FairMutex, FairMutexGuard};
 use super::{Commands, EdgeCommand, Translator, pulse::Pulse, translator::Admitted};
 use crate::clock::Clock;
 use crate::inbox::{Gathered, Inbox, Input};
-use crate::tuning::clients::{BATCH_BYTES, UNTAKEN_BYTES};
+use crate::tuning::clients::{BATCH_BYTES, BURST_ROOM_KEPT, UNTAKEN_BYTES};
 use crate::tuning::settings::LONGEST_ACK_DELAY;
 
 /// What the threads share. Whoever locks several partitions begins with the lowest.
@@ -59,6 +59,8 @@ pub(super) struct Partition {
     now: Now,
     /// What waits to be handled together, so that its memory can be fetched together.
     events: Vec<Event>,
+    /// When that last held a burst.
+    burst_at: Now,
     actions: Vec<Action>,
 }
 
@@ -90,7 +92,8 @@ impl Partition {
         poll: Option<Poll>,
         now: Now,
     ) -> Self {
-        Self { number, translator, protocol, poll, now, events: Vec::new(), actions: Vec::new() }
+        let (events, actions) = (Vec::new(), Vec::new());
+        Self { number, translator, protocol, poll, now, events, burst_at: now, actions }
     }
 
     /// Notes the sockets that are ready, and returns how many they are.
@@ -206,6 +209,9 @@ impl Partition {
 
     fn handle_events(&mut self, harvest: &mut Harvest) {
         let mut events = mem::take(&mut self.events);
+        if events.len() > 2 * PREFETCHED_EVENTS {
+            self.burst_at = self.now;
+        }
         let mut rest = events.drain(..);
         while let Some(next) = rest.as_slice().chunks(PREFETCHED_EVENTS).next() {
             self.protocol.prefetch(next);
@@ -221,8 +227,11 @@ impl Partition {
             self.act(harvest);
         }
         drop(rest);
-        // One message may have had thousands of frames.
-        events.shrink_to(2 * PREFETCHED_EVENTS);
+        // One message may have had thousands of frames. If their room went back at once, small blocks would
+        // break it up, and each such message would take fresh pages.
+        if self.now.instant.since(self.burst_at.instant) > BURST_ROOM_KEPT {
+            events.shrink_to(2 * PREFETCHED_EVENTS);
+        }
         self.events = events;
     }
 

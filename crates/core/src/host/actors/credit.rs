@@ -16,7 +16,7 @@ use super::slot::Slot;
 use crate::actor::{Backlog, LetterRoom, WaitingLine};
 use crate::api::tuning::credit::{
     Credit as Tuning, LETTER_BACKLOGS_PER_NODE, LINGERING_BYTES, LINGERING_POOL_BYTES,
-    MAIL_PARTS_TO_NARROW,
+    MAIL_PARTS_TO_NARROW, MAILBOX_INPUTS,
 };
 use crate::context::Context;
 use crate::host::shard::Shards;
@@ -105,8 +105,10 @@ impl Credit {
         let is_of_use = !line.is_some_and(|it| it.awaits_one_before(message));
         // What waits for the object store may stay for long, and would keep large mail from the rest.
         let is_next = is_called || (held == 0 && is_of_use && slot.image.is_loaded());
-        // Small mail takes several times its weight, and the mailbox would turn a longer list away.
-        let is_list_short = size_of_val(slot.mail.envelopes()) <= tuning.mailbox_bytes;
+        // Small mail takes several times its weight, and each visit's list is grown anew by doubling.
+        let list = slot.mail.envelopes();
+        let is_list_short =
+            list.len() < MAILBOX_INPUTS / 2 && size_of_val(list) <= tuning.mailbox_bytes;
         let admits = (is_list_short && held + message.weight <= self.room(cx))
             || (is_next && self.pools.mail.may_be_overdrawn(mail_pool_bytes(cx)));
         if admits {
