@@ -36,6 +36,9 @@ enum Command {
         /// Skip the seeds that have fewer than so many of these: groups, seats, pools, tags, several hosts.
         #[arg(long, default_value_t = 0)]
         features: usize,
+        /// Give all of them this seed's plan, to look for a failure that a change has moved.
+        #[arg(long)]
+        like: Option<u64>,
     },
     /// Runs one seed, and prints what happens.
     Replay {
@@ -44,6 +47,9 @@ enum Command {
         /// How much to print.
         #[arg(long, value_enum, default_value_t = Trace::Story)]
         trace: Trace,
+        /// As in the sweep.
+        #[arg(long)]
+        like: Option<u64>,
     },
     /// Takes a large cluster through a rolling drain, and prints what that costs.
     Scale {
@@ -54,6 +60,10 @@ enum Command {
         #[arg(long, default_value_t = 4)]
         doors: u32,
     },
+}
+
+fn plan_of(seed: u64, like: Option<u64>) -> Plan {
+    Plan { seed, ..Plan::of(like.unwrap_or(seed)) }
 }
 
 fn features_of(plan: &Plan) -> usize {
@@ -74,10 +84,11 @@ fn main() -> ExitCode {
             pools,
             lent_hosts,
             features,
+            like,
         } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             let is_wanted = |seed: &u64| {
-                let plan = Plan::of(*seed);
+                let plan = plan_of(*seed, like);
                 (!real_time || plan.real_time.0 != 0)
                     && (!lasting || !plan.lasting().is_empty())
                     && (!pools || plan.pools.exist())
@@ -86,7 +97,7 @@ fn main() -> ExitCode {
             };
             sweep(
                 (from..from + count).filter(is_wanted),
-                Plan::of,
+                |seed| plan_of(seed, like),
                 threads.unwrap_or(cores),
                 failures,
             )
@@ -96,9 +107,9 @@ fn main() -> ExitCode {
             println!("{violation:?}");
             return ExitCode::FAILURE;
         }
-        Command::Replay { seed, trace } => {
-            println!("{:?}", Plan::of(seed));
-            match run(Plan::of(seed), trace) {
+        Command::Replay { seed, trace, like } => {
+            println!("{:?}", plan_of(seed, like));
+            match run(plan_of(seed, like), trace) {
                 Ok(totals) => (totals, Vec::new()),
                 Err(failure) => (Totals::default(), vec![failure]),
             }

@@ -107,7 +107,7 @@ pub fn run(plan: Plan, trace: Trace) -> Result<Totals, Failure> {
 /// Runs the plan of each seed on some threads, until `most_failures` have failed.
 pub fn sweep(
     seeds: impl Iterator<Item = u64> + Send,
-    plan: fn(u64) -> Plan,
+    plan: impl Fn(u64) -> Plan + Sync,
     threads: usize,
     most_failures: usize,
 ) -> (Totals, Vec<Failure>) {
