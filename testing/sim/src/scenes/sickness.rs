@@ -499,7 +499,7 @@ fn a_starved_node_empties_itself_sooner_than_a_drain_is_planned() {
     });
 }
 
-/// Only its deadline sets the pace of those. At the least pace they would take over 30 s.
+/// Only its deadline sets the pace of those.
 #[test]
 fn a_starved_node_copies_large_states_sooner_than_a_drain_is_planned() {
     let slow_copies = |plan: &mut Plan| {
@@ -514,7 +514,7 @@ fn a_starved_node_copies_large_states_sooner_than_a_drain_is_planned() {
             world.ask(seat, Deed::Resize(4 << 20))?;
         }
         let took = time_to_empty_itself(world)?;
-        ensure!(took < 24 * SECOND, Progress, "it took {took} us");
+        ensure!(took < 20 * SECOND, Progress, "it took {took} us");
         Ok(())
     });
 }
