@@ -174,7 +174,10 @@ impl Host {
         mut queue: Queue,
     ) {
         cx.routes.learn(record.into());
-        queue.take().into_iter().for_each(|envelope| _ = self.receive(cx, log, envelope));
+        for envelope in queue.take() {
+            let is_awaited = envelope.mail.is_for_a_client();
+            self.receive_own(cx, log, envelope, is_awaited);
+        }
         self.actors.unblock(Obstacle::Move, record.range);
         for id in self.actors.ids(record.range).collect::<Vec<_>>() {
             let slot = self.actors.get_mut(id).expect("it was just listed");

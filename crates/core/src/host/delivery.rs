@@ -82,6 +82,21 @@ impl Host {
         None
     }
 
+    /// Takes in mail that this host has had already. If that `is_late`, its turn waits for no beat of the log.
+    pub(super) fn receive_own(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Journal,
+        envelope: Envelope,
+        is_late: bool,
+    ) {
+        let id = envelope.to;
+        _ = self.receive(cx, log, envelope);
+        if is_late && let Some(slot) = self.actors.get_mut(id).filter(|it| it.mail.len() > 0) {
+            slot.waited_for_cut = cx.now.instant;
+        }
+    }
+
     /// Wakes or makes the actor that mail is for. Returns whether it has a slot now.
     fn bring_in(&mut self, cx: &mut Context, log: &mut Journal, envelope: &Envelope) -> bool {
         let id = envelope.to;

@@ -33,7 +33,8 @@ pub(crate) struct Journal {
     taken: ChunkNumber,
     committed: ChunkNumber,
     /// The letters that [wait for no commit](super::Shard::send). They never follow a route, which could lead away.
-    pub(super) early_letters: Vec<crate::mail::Envelope>,
+    /// With each, whether its writer has hurried the log.
+    pub(super) early_letters: Vec<(crate::mail::Envelope, bool)>,
     held: Held,
     /// How many outputs the last chunk had. The next likely has about as many.
     usual_outputs: usize,
@@ -159,6 +160,10 @@ impl Journal {
     /// for a move.
     pub(crate) fn hurry(&mut self) {
         (self.is_wanted, self.open.is_urgent) = (true, true);
+    }
+
+    pub(super) fn is_hurried(&self) -> bool {
+        self.open.is_urgent
     }
 
     /// Lets `outputs` leave, in order, once this chunk is committed.

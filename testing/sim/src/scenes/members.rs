@@ -3,9 +3,10 @@
 use decant_core::api::directory::{SHARD, Txn};
 use decant_core::ids::{ActorId, Range};
 
+use super::pauses::{BEAT, with_a_slow_beat};
 use super::stage::{tell_with, tell_with_any_hosts};
 use crate::Plan;
-use crate::agenda::SECOND;
+use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, ensure};
 use crate::game::{Deed, GROUPED, RealTime, address};
 use crate::world::World;
@@ -134,4 +135,27 @@ fn a_group_that_the_release_before_has_cut_is_put_together() {
             })
         },
     );
+}
+
+#[test]
+fn a_letter_within_a_group_loses_no_commit_interval_on_a_late_node() {
+    let adjust = |it: &mut Plan| {
+        plan(it);
+        with_a_slow_beat(it);
+    };
+    tell_with(adjust, |world| {
+        world.place(ANCHOR, 1)?;
+        let seat = world.sit_at(1, MEMBER)?;
+        (0..3).try_for_each(|_| world.ask(seat, Deed::Nothing))?;
+        world.run_for(BEAT / 10)?;
+        world.send_from(seat, Deed::Ask(ANCHOR, Deed::Nothing.into()))?;
+        // It is back only after the log's grace.
+        world.machines[1].next_turn_takes = Some(4 * MILLISECOND);
+        world.until("the member's turn", |world| world.machines[1].next_turn_takes.is_none())?;
+        let ran_at = world.now();
+        world.until("the anchor's answer", |world| world.letters_run_by(MEMBER) > 0)?;
+        let took = world.now() - ran_at;
+        ensure!(took < BEAT / 2, Groups, "the anchor's answer ran {took} µs after the ask");
+        Ok(())
+    });
 }

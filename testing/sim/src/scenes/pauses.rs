@@ -1,6 +1,8 @@
 //! What a move waits for while players are stopped, and for how long. Where one actor moves, n1 is the
 //! source and n2 the target.
 
+use std::time::Duration;
+
 use decant_core::api::operator::{Command, Phase};
 
 use super::handoff::{quick_game, sit_at_neighbours};
@@ -8,7 +10,7 @@ use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::{Deed, address};
-use crate::world::{Host, Slowness, World};
+use crate::world::{Host, Slowness, World, name};
 
 impl World {
     pub(super) fn begin_a_turn_of(
@@ -336,5 +338,34 @@ fn a_source_under_pressure_waits_longer_for_its_target() {
         let is_stretched = (6..10).any(|it| why.contains(&format!("didn't catch up within {it}s")));
         ensure!(is_stretched, Progress, "it was called off since {why}");
         world.ask(seat, Deed::Resize(0))
+    });
+}
+
+/// With commits so far apart, each one that a player waits for shows.
+pub(super) const BEAT: Micros = 50 * MILLISECOND;
+
+pub(super) fn with_a_slow_beat(plan: &mut crate::Plan) {
+    quick_game(plan);
+    plan.config.commit_interval = Duration::from_micros(BEAT);
+    plan.config.commit_halvings = 0;
+    plan.config.checkpoint_interval = Duration::from_secs(3600);
+}
+
+#[test]
+fn a_message_that_has_waited_for_a_move_waits_for_no_beat() {
+    tell_with(with_a_slow_beat, |world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.order(1, Command::Move { actor: address(SAVED), to: name(2), hold_ms: 10 });
+        world.until_step("fenced")?;
+        world.send_from(seat, Deed::Nothing)?;
+        // It is back only after the log's grace.
+        world.machines[2].next_turn_takes = Some(4 * MILLISECOND);
+        world.until_step("opened")?;
+        let opened_at = world.now();
+        world.until("the answer", |world| world.is_answered(seat))?;
+        let took = world.now() - opened_at;
+        ensure!(took < BEAT / 2, Undisturbed, "the answer came {took} µs after the move");
+        Ok(())
     });
 }

@@ -39,7 +39,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) is_urgent: bool,
     /// Whether it is ready, and waits for the log's next batch before it joins a lane.
     pub(in crate::host) is_gathered: bool,
-    /// When that batch is cut, until its visit is back. It is never if the visit didn't wait.
+    /// When that batch is cut, until its visit is back. It is never if the visit didn't wait. Mail that is late
+    /// for another reason counts as having waited for a cut that is past.
     pub(in crate::host) waited_for_cut: Instant,
     /// Whether a call has made it. If that doesn't create the actor, the first join counts as for a new one.
     pub(in crate::host) is_made_by_a_call: bool,

@@ -3,6 +3,7 @@
 //! What their turns do can't leave before that anyway. One or two visits in each pass would each find the code and the
 //! data out of the processor's cache, where many together share the code and overlap their waits for the data.
 //! A visit that has waited so and comes back after the cut has the log cut another batch, so it loses no interval.
+//! So do the receivers of its letters within a group.
 
 use std::time::Duration;
 

@@ -85,6 +85,7 @@ impl Scheduler {
         };
         actors.take_ready(|id, slot| {
             let may_wait = gathering.is_on(cx)
+                && !cx.is_past(slot.waited_for_cut)
                 && only_commits(slot)
                 && shards.get(id).is_some_and(Shard::is_idle)
                 && lane_for(slot) == Lane::Quick;
