@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::api::operator::{MoveStatus, Notice};
 use crate::api::tuning::handoff::LONGEST_TARGET_SILENCE;
+use crate::api::tuning::log::VISITS_BATCH_BYTES;
 use crate::api::tuning::turns::LARGE_BYTES;
 use crate::context::Context;
 use crate::ids::{MoveId, NodeId, Range};
@@ -24,6 +25,8 @@ pub(crate) struct Transfer {
     sent: u32,
     /// `None` until the target takes the offer.
     progress: Option<Progress>,
+    /// The last chunk that it has followed, whether or not its log has committed that.
+    applied: u32,
     /// The chunks that it has yet to follow, and their bytes of turns.
     unfollowed: VecDeque<Chunk>,
     pub(super) turn_bytes: usize,
@@ -56,6 +59,7 @@ impl Transfer {
             heard: now,
             sent: 0,
             progress: None,
+            applied: 0,
             unfollowed,
             turn_bytes: 0,
             image_bytes: 0,
@@ -74,6 +78,7 @@ impl Transfer {
 
     pub(crate) fn progress(&mut self, cx: &Context, told: Progress) {
         let known = self.progress.unwrap_or_default();
+        self.applied = told.followed.clamp(self.applied, self.sent);
         let logged = told.logged.clamp(known.logged, self.sent);
         let followed = told.followed.clamp(known.followed, logged);
         if followed > known.followed {
@@ -112,6 +117,12 @@ impl Transfer {
 
     pub(crate) fn has_followed(&self, chunk: u32) -> bool {
         self.progress.is_some_and(|progress| progress.followed >= chunk)
+    }
+
+    /// Whether the target has followed this chunk, but for the commit of one batch at most.
+    pub(super) fn has_all_but_followed(&self, chunk: u32) -> bool {
+        let is_close = || self.turn_bytes + self.unlogged_bytes() <= VISITS_BATCH_BYTES;
+        self.has_followed(chunk) || (self.applied >= chunk && is_close())
     }
 
     /// Whether more images may be on their way.

@@ -41,7 +41,7 @@ pub(crate) enum ToSource {
 pub(crate) struct Progress {
     /// Its log has committed these.
     pub(crate) logged: u32,
-    /// And its actors have caught up with these.
+    /// Its actors have caught up with these. That is more only if the last of them is empty.
     pub(crate) followed: u32,
 }
 

@@ -352,6 +352,28 @@ pub(super) fn with_a_slow_beat(plan: &mut crate::Plan) {
 }
 
 #[test]
+fn a_slow_actor_that_has_stopped_for_a_move_waits_for_no_commit_of_its_target() {
+    tell_with(with_a_slow_beat, |world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.machines[1].turn_time = Some(3 * MILLISECOND);
+        (0..3).try_for_each(|_| world.ask(seat, Deed::Nothing))?;
+        world.order_move(SAVED, 2)?;
+        let turns = |world: &World| world.history().count_turns(|_| true);
+        let (opened, mut last) = (world.count_steps("opened"), (turns(world), world.now()));
+        while world.count_steps("opened") == opened {
+            world.send_from(seat, Deed::Nothing)?;
+            world.run_for(BEAT / 10)?;
+            last = if turns(world) > last.0 { (turns(world), world.now()) } else { last };
+            let pause = world.now() - last.1;
+            ensure!(pause < BEAT * 3 / 4, Undisturbed, "it ran no turn for {pause} µs");
+        }
+        world.feed_all();
+        Ok(())
+    });
+}
+
+#[test]
 fn a_message_that_has_waited_for_a_move_waits_for_no_beat() {
     tell_with(with_a_slow_beat, |world| {
         world.place(SAVED, 1)?;
