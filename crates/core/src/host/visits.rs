@@ -8,7 +8,7 @@ use super::results::Part;
 use super::scheduler::{Class, Running};
 use super::shard::Gate;
 use super::{Host, Journal};
-use crate::actor::{Chores, Interim, Report, Terms, Visit};
+use crate::actor::{Chores, Interim, Report, Terms, Visit, only_name_holders};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
 use crate::api::operator::Notice;
@@ -180,9 +180,20 @@ impl Host {
         cx: &mut Context,
         log: &mut Journal,
         id: ActorId,
-        Interim { entries, mut outputs }: Interim,
+        Interim { entries, outputs }: Interim,
     ) {
         self.write_at_once(log, id, entries);
+        self.hold_early(cx, log, id, outputs);
+    }
+
+    /// Lets some of a visit's outputs leave once all that the actor has logged so far is committed.
+    fn hold_early(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Journal,
+        id: ActorId,
+        mut outputs: Vec<Outgoing>,
+    ) {
         let slot = self.actors.get_mut(id).expect("it is in a visit");
         slot.shown_after = slot.last_batch;
         if let Some(shard) = self.shards.get(id) {
@@ -244,6 +255,11 @@ impl Host {
         self.storage.note_use(cx, slot, &report);
         if slot.is_incoming() && !awaits_its_timer(cx, &report) {
             self.actors.end_incoming(id);
+        }
+        if report.turns == 0 && !report.leaves_early && only_name_holders(&report.entries) {
+            // What a client has missed in its move shows only earlier turns, and needn't wait for its new holder's entry.
+            let missed = report.outputs.extract_if(.., |it| it.is_a_delivery()).collect();
+            self.hold_early(cx, log, id, missed);
         }
         self.log_part(cx, log, id, Part::Report(report));
     }

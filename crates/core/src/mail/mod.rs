@@ -557,6 +557,12 @@ pub(crate) enum Outgoing {
 }
 
 impl Outgoing {
+    /// Whether it brings clients a delivery, or says that one was replaced.
+    pub(crate) fn is_a_delivery(&self) -> bool {
+        let Self::ToGateway(_, dispatch) = self else { return false };
+        matches!(dispatch.news, News::Deliver(_) | News::Replaced { .. })
+    }
+
     /// Tells a gateway that a join was refused, and that all its copies will be.
     pub(crate) fn refusal(to: NodeId, session: SessionId, attempt: Attempt, why: Failure) -> Self {
         let receipt = Receipt::of_refusal(session, Binding(0), 0);

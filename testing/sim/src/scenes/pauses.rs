@@ -391,3 +391,24 @@ fn a_message_that_has_waited_for_a_move_waits_for_no_beat() {
         Ok(())
     });
 }
+
+#[test]
+fn a_client_on_a_new_connection_gets_what_it_has_missed_without_a_commit() {
+    tell_with(with_a_slow_beat, |world| {
+        let seat = world.sit(SAVED)?;
+        let old = world.last_dialled().expect("it has dialled");
+        let (owner, heard) = ((old + 1) % 5, world.log_of(seat).heard.len());
+        world.place(SAVED, owner)?;
+        world.delay_packets(owner, old, SECOND);
+        world.send_from(seat, Deed::Push)?;
+        world.run_for(2 * BEAT)?;
+        world.order_drain(old, Command::Drain);
+        world.until("the new connection", |world| world.last_dialled() != Some(old))?;
+        let until = world.now() + 4 * BEAT;
+        let slowness = Slowness { until, sync: 4 * BEAT, ..Slowness::default() };
+        world.machines.iter_mut().for_each(|it| it.slowness = slowness);
+        world.until("the push", |world| world.log_of(seat).heard.len() > heard)?;
+        ensure!(world.now() < until, Undisturbed, "the push has waited for a commit");
+        Ok(())
+    });
+}

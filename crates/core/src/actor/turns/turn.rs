@@ -215,6 +215,16 @@ pub(crate) fn only_ages(mut entries: &[u8]) -> bool {
         && entries.is_empty()
 }
 
+/// Whether these encoded entries name new holders, and nothing else.
+pub(crate) fn only_name_holders(mut entries: &[u8]) -> bool {
+    while let Ok(Entry::Holder(..)) = take_stored(&mut entries) {
+        if entries.is_empty() {
+            return true;
+        }
+    }
+    false
+}
+
 /// A turn with all its outputs, so that the runtime state can be rebuilt without the game.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TurnRecord {
