@@ -15,6 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::tuning::huge_pages::{
     BETWEEN_COLLAPSES, CPU_PER_LOOK, LEAST_RESIDENT, LOOK_GAP, LOOKS_PER_TRY, LOOKS_WHILE_WHOLE,
+    REST_PER_WORK,
 };
 
 /// Their size wherever small pages have 4 KB.
@@ -47,20 +48,22 @@ fn run() {
     let (mut stretches, mut look_at) = (FxHashMap::default(), CPU_PER_LOOK);
     loop {
         thread::sleep(LOOK_GAP);
-        if cpu_time() < look_at {
+        if cpu_time(ClockId::ProcessCPUTime) < look_at {
             continue;
         }
         stretches = look(&stretches);
         for (&start, looks) in stretches.iter_mut().filter(|(_, looks)| **looks == 0) {
+            let before = cpu_time(ClockId::ThreadCPUTime);
             *looks = if collapse(start).is_ok() { LOOKS_WHILE_WHOLE } else { LOOKS_PER_TRY };
-            thread::sleep(BETWEEN_COLLAPSES);
+            let took = cpu_time(ClockId::ThreadCPUTime).saturating_sub(before);
+            thread::sleep(BETWEEN_COLLAPSES.max(took * REST_PER_WORK));
         }
-        look_at = cpu_time() + CPU_PER_LOOK;
+        look_at = cpu_time(ClockId::ProcessCPUTime) + CPU_PER_LOOK;
     }
 }
 
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+fn cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap_or_default()
 }
 
 /// The stretches that are nearly full now, by their addresses. Each has the number of looks until its next try.

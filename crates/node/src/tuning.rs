@@ -403,6 +403,8 @@ pub(crate) mod huge_pages {
     pub(crate) const LOOKS_WHILE_WHOLE: u8 = 64;
     /// So no message waits for two of them.
     pub(crate) const BETWEEN_COLLAPSES: Duration = ms(20);
+    /// And at least this many times what the last one took. A heap grows most in a drain, when a quota of CPU time has least to spare.
+    pub(crate) const REST_PER_WORK: u32 = 50;
 }
 
 /// The threads that run the game's code, and what happens when it hangs.
