@@ -52,4 +52,4 @@ The goal was 0.3 ms more than a direct message. The least contended run met it, 
 
 **What is left.** I had guessed that gathered visits needed no change, since a letter's visit falls within the log's grace. `fleet-60` still lost an interval.
 The likely cause, from reading only: a node that is over 2 ms late runs the sender after the grace, and then gathers the receiver for the next cut (`host/scheduler/gathering.rs`).
-An early letter should pass its sender's `waited_for_cut` on, so that the receiver isn't gathered and hurries the log. That is not built.
+An early letter should pass its sender's `waited_for_cut` on, so that the receiver isn't gathered and hurries the log. That [was built later](commits-in-a-pause.md).
