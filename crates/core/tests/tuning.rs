@@ -18,6 +18,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("api/front.rs", &["MAX_DOORS", "PREFIX"]),
     ("host/scheduler/mod.rs", &["SHARED_LANES"]),
     ("ids.rs", &["FIRST_ID", "IN_GROUP", "MOST_PARTS", "PARTITIONS", "PLACE_BITS"]),
+    ("requests.rs", &["WHOLE"]),
     ("version.rs", &["OF_PEERS"]),
     ("encoding.rs", &["VERSION_BYTES"]),
     ("cold_storage/catalog.rs", &["AWAKE"]),
