@@ -1,8 +1,43 @@
-# The last checks of the fixes since 9b4b1d2f
+# The last checks
 
-All ran on one machine of 32 cores, which other checks kept full. "The last code" has the last change to the product, which raised the peer protocol to 17.
+A tester that wrote none of the product, a model, ran these on nine cores of a machine that other work kept full. 95dc6524 is the last change of the product, and 583319b2 is fifty commits before it.
+**No acknowledged message was lost, repeated or reordered, and no answer was wrong,** but for the known case of disks that all go back together. [The list of promises](../testing/audit/promises.md) has each row.
 
-## On the last code
+| check | at 583319b2 | at 95dc6524 |
+| --- | --- | --- |
+| The audit, at its full load, with six hosts a node | 107 of 116 episodes, and 7.3 million acknowledged messages. **It failed,** as below. | Passed: the ten episodes from the 107th on, four others, the salvages and the restore, with 1.8 million acknowledged messages. |
+| The recorder | 21 runs, 1.2 million turns and 38 million checks. Four of the runs had most of the later changes. | 7 runs, 362,270 turns and 11 million checks |
+| The cases of listed bugs | 220 of 221 hold. | 72 of 73 hold: those of lost data, wrong answers and operations. |
+
+The case that fails is that of the disks. The two cases that need Kubernetes weren't played, nor were three of the recorder's fifteen earlier runs: hangs and bars, bad returns on four socket threads, and faults of over 120 s.
+The 20 tests of stored data passed on the last code. They open what b810d9e1, 9b4b1d2f and 7d97cce5 stored.
+
+The recorder is no part of this repository. It gained groups, seats, pools, queries, the C++ client, a roll from 46763adc and back, and hosts on threads. It stops one host's thread as a debugger does.
+To recall hosts under load, some runs used a build in which a node is busy or calm by chance. Three planted errors showed that its checks of queries can fail.
+
+## What was found
+
+| find | evidence | now |
+| --- | --- | --- |
+| A host that was recalled during a slow turn leaked that turn's thread. | 240 threads after 145 s of recalls | Mended |
+| In a move, a slow actor waits for a neighbour's long turn. | In `attack:hung_turn` one waited 2.9 s, until the very moment at which the hung turn was given up. A story repeats it, and passes with a quick neighbour. | A known issue |
+| A starved node with several hosts drains slowly. | In `starved:drain`, with 0.097 cores and 17,600 actors, it wasn't safe after 90 s, and ten connections broke. Alone, with 0.08 cores, the episode took 34 s with six hosts and 17 s with one. | A known issue. The cause wasn't traced. |
+
+## Other failures
+
+- **The audit ended at `services:kill:empty`,** since it didn't see six settled nodes for half a second within a minute. All six were settled at the next look. Exports of 6 to 12 s ran back to back meanwhile, and probably kept old segments alive. One wait of 6.8 s there had 3.1 s in which the load itself stood still.
+- **`writer_cut:from_replica_too` was out of date.** It demanded a blocked drain, which now ends through a third node. It now demands that end while the cut lasts, and then kills the writer.
+- **The audit's judge of breaks had become too mild.** Since 8b098374 it excused any break at a door that a killed node was taking, and so the very resets that `sockets:kill_target` looks for. Only `death_after_uncordon` has that excuse now, and only for a client that has heard nothing since the death. A second model read both changes, and accepted them.
+- **The recorder had 18 episodes with late answers,** of up to 6.9 s where 2 s are promised, and 5.4 s where 5 are. In 17 its own load stood still for a second or more meanwhile. The other wait, of 2.2 s at 95dc6524, wasn't traced.
+- In the first four runs, which had about one core, two raw clients gave up a silent connection, and 37 checks of presence failed. Nine of those had no report at all, probably since the game didn't note doubts yet. The others were early or late. With doubts noted, all 96 such checks at 95dc6524 held.
+- A node on a copy of the store wrote the directory's mark there, which is a known issue.
+- The recorder's own mistakes: it took the C++ client's refusals and a failed `flush` for answers and for a stall, a leaving node's 503 for an incomplete query, and a rightful refusal to start for a crash. It also expected `decant upgrade finish` to fail among old builds alone.
+
+## The checks of the fixes since 9b4b1d2f
+
+All ran on one machine of 32 cores, which other checks kept full. "The last code" below has the last change to the product, which raised the peer protocol to 17.
+
+### At the last of those fixes
 
 **A record of clients' requests,** with a checker that a tester, a model, had extended: 16 runs, 560,039 turns and 14 million checks. No acknowledged message or letter was lost, repeated or reordered.
 Of the frozen promises it checks 71 rows, and 95 in part. It leaves out 44, among them the large fleets, sick nodes and the loss of unsynced writes. Three runs had one complaint each:
@@ -19,7 +54,7 @@ Of the frozen promises it checks 71 rows, and 95 in part. It leaves out 44, amon
 
 **The simulator** passed 21,500 fresh seeds, from 950000000 on. The machine had no time for 100,000. `make demo` passed in a fresh clone.
 
-## At 04618f2a
+### At 04618f2a
 
 **`make audit`** ended at its 97th episode, which took a build's rightful refusal for a crash. That episode now demands the refusal, and a second reader, a model, found it as strict. It passed, with the 19 after it.
 Two waits were too long, of 3.8 and 14 s, both while a run of 200 nodes starved the machine.
