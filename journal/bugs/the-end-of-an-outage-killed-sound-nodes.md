@@ -16,5 +16,3 @@ The second counted the time before the outage was noticed, which can be a whole 
 **The tests.** The three stories `the_end_of_an_outage_costs_…` each failed with sound nodes "given up".
 
 **What it costs.** After an outage, a node that fell silent in it is given up 1.5 s later: 3 s if its watchers have no lease, and 7.5 s if only one is left. One whose machine refuses dials still goes at once.
-
-*An outage as short as an election [now counts](../a-few-dozen-machines.md#what-the-waits-were-made-of) for a watcher that has kept its lease throughout.*

@@ -22,10 +22,9 @@ use self::indirect_probe::IndirectProbe;
 use self::zone_mates::ZoneMates;
 use crate::api::directory::Txn;
 use crate::api::tuning::liveness::{
-    CLOCKS_COMPARED, DEATH_SHOWS_WITHIN, LONGEST_ELECTION, LOSS_COUNTS_FOR, MOST_TIMEOUT_STRETCH,
-    PING_COUNTS_FOR, PING_INTERVAL, ROUND_TRIPS_PER_TIMEOUT, TICK, TICKS_BETWEEN_PINGS,
-    TIMEOUTS_ALONE, TIMEOUTS_BUSY, TIMEOUTS_CUT_OFF, TIMEOUTS_STALLED, TIMEOUTS_STARTING,
-    WITNESSES_OF_A_REFUSAL,
+    CLOCKS_COMPARED, DEATH_SHOWS_WITHIN, LOSS_COUNTS_FOR, MOST_TIMEOUT_STRETCH, PING_COUNTS_FOR,
+    PING_INTERVAL, ROUND_TRIPS_PER_TIMEOUT, TICK, TICKS_BETWEEN_PINGS, TIMEOUTS_ALONE,
+    TIMEOUTS_BUSY, TIMEOUTS_CUT_OFF, TIMEOUTS_STALLED, TIMEOUTS_STARTING, WITNESSES_OF_A_REFUSAL,
 };
 use crate::api::tuning::recovery::WAIT_FOR_SEALS;
 use crate::api::warning::Warning;
@@ -79,8 +78,6 @@ struct Watch {
     vouched_ticks: u32,
     /// Ticks of the silence without the directory. Nobody could act in those, so they are no part of the others' head start.
     outage_ticks: u32,
-    /// Whether this node's own log has stopped committing since the last pong.
-    has_lacked_lease: bool,
     /// Ticks for which the node has been due to be declared dead, with the directory in reach.
     overdue_ticks: u32,
     condemning: Option<Write>,
@@ -356,7 +353,6 @@ impl Liveness {
         for (&node, watch) in &mut self.watches {
             watch.silent_ticks += 1;
             watch.ticks_without_pong += 1;
-            watch.has_lacked_lease |= !has_lease;
             let refuses = self.refusals.contains_key(&node);
             if !watch.is_answering() || refuses || watch.indirect_probe.is_sought() {
                 watch.indirect_probe.tick(cx, node, refuses || watch.unreachable_ticks > 0);
@@ -420,14 +416,6 @@ impl Watch {
         self.silent_ticks().saturating_sub(self.outage_ticks)
     }
 
-    /// For how long the silence counts once another watcher has seconded it. A zone often takes etcd's leader along. A
-    /// watcher that wasn't cut off itself then loses no more time than the election takes.
-    fn seconded_ticks(&self) -> u32 {
-        let was_an_election =
-            !self.has_lacked_lease && TICK * self.outage_ticks <= LONGEST_ELECTION;
-        if was_an_election { self.silent_ticks() } else { self.head_start_ticks() }
-    }
-
     /// How long the node may be silent. What makes this node's own work wait, such as a busy machine or a
     /// surge, may well slow that one too.
     fn timeout(&self, cx: &Context, member: &Member) -> Duration {
@@ -466,8 +454,9 @@ impl Watch {
         let is_agreed = match evidence {
             Evidence::Refusal => is_seconded || is_late(self.timeout(cx, member)),
             Evidence::Silence { timeout } => {
-                let least = timeout * if has_lease { 1 } else { TIMEOUTS_CUT_OFF };
-                (is_seconded && TICK * self.seconded_ticks() >= least) || is_late(timeout)
+                let may_speak =
+                    head_start >= timeout * if has_lease { 1 } else { TIMEOUTS_CUT_OFF };
+                (is_seconded && may_speak) || is_late(timeout)
             }
         };
         if is_agreed && cx.view.reachable && self.condemning.is_none() {

@@ -63,16 +63,6 @@ fn those_of_a_zone_that_loses_power_answer_within_two_seconds() {
     tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, World::power_off));
 }
 
-#[test]
-fn nor_do_they_wait_for_more_than_the_election_if_it_had_the_leader_of_etcd() {
-    tell_balanced(three_zones, |world| {
-        lose_a_zone(world, 3 * SECOND, |world, host| {
-            (0..15).for_each(|host| world.cut_directory(host, world.now() + 1800 * MILLISECOND));
-            world.power_off(host)
-        })
-    });
-}
-
 /// Each dial to a machine without power would cost its client a second or more.
 #[test]
 fn the_clients_of_a_zone_that_loses_power_resume_at_their_first_dial() {
@@ -476,28 +466,6 @@ fn the_end_of_an_outage_costs_no_node_whose_links_return_a_moment_later() {
 }
 
 #[test]
-fn nor_does_the_end_of_one_that_is_as_short_as_an_election() {
-    tell(|world| {
-        world.run_for(2 * SECOND)?;
-        let nodes = Vec::from_iter((0..5).filter_map(|host| world.node_on(host)));
-        for host in 0..5 {
-            world.cut_directory(host, world.now() + 2 * SECOND);
-            for other in (0..5).filter(|other| *other != host) {
-                world.cut(
-                    host,
-                    other,
-                    if host == 1 || other == 1 { 2600 } else { 1800 } * MILLISECOND,
-                );
-            }
-        }
-        world.run_for(10 * SECOND)?;
-        let dead = Vec::from_iter(nodes.iter().filter(|it| world.directory.has_given_up(**it)));
-        ensure!(dead.is_empty(), Undisturbed, "{dead:?} are given up");
-        Ok(())
-    });
-}
-
-#[test]
 fn the_end_of_an_outage_costs_only_the_node_that_is_cut_from_all_others() {
     tell(|world| {
         let dead = given_up_after_an_outage(world, |world, from, to| {
@@ -560,6 +528,30 @@ fn the_first_node_of_a_zone_is_not_given_every_log() {
             let mut segments = world.machines[first].disk.inventory().segments;
             segments.dedup_by_key(|it| it.0.writer);
             ensure!(segments.len() == 6, Progress, "it has {} logs", segments.len());
+            Ok(())
+        },
+    );
+}
+
+/// The five keep their leases, since their replicas are among them. So they can't tell the cut from an election.
+#[test]
+fn a_short_split_that_takes_the_leader_of_etcd_along_costs_no_node() {
+    tell_with(
+        |plan| (plan.nodes, plan.zones) = (15, 0),
+        |world| {
+            world.run_for(3 * SECOND)?;
+            let nodes = Vec::from_iter((0..15).filter_map(|host| world.node_on(host)));
+            let few = world.ring_after(0)[..5].to_vec();
+            for host in 0..15 {
+                let outage = if few.contains(&host) { 2400 } else { 2000 };
+                world.cut_directory(host, world.now() + outage * MILLISECOND);
+                for other in (0..15).filter(|it| few.contains(it) != few.contains(&host)) {
+                    world.cut(host, other, 2800 * MILLISECOND);
+                }
+            }
+            world.run_for(10 * SECOND)?;
+            let dead = nodes.iter().filter(|it| world.directory.has_given_up(**it)).count();
+            ensure!(dead == 0, Undisturbed, "{dead} sound nodes were declared dead");
             Ok(())
         },
     );

@@ -44,8 +44,6 @@ pub(crate) const TIMEOUTS_STALLED: u32 = 2;
 pub(crate) const LOSS_COUNTS_FOR: Duration = ms(30_000);
 /// A view that doesn't show a death this long after its timeout may be stale.
 pub(crate) const DEATH_SHOWS_WITHIN: Duration = ms(700);
-/// An outage of the directory that is no longer than this may be etcd's election, which takes one to two seconds.
-pub(crate) const LONGEST_ELECTION: Duration = ms(3000);
 /// How many timeouts a node gets to make its first links.
 pub(crate) const TIMEOUTS_STARTING: u32 = 4;
 /// A timeout grows by this many times the time that few round trips exceed, since TCP doubles its
