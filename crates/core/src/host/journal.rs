@@ -162,10 +162,6 @@ impl Journal {
         (self.is_wanted, self.open.is_urgent) = (true, true);
     }
 
-    pub(super) fn is_hurried(&self) -> bool {
-        self.open.is_urgent
-    }
-
     /// Lets `outputs` leave, in order, once this chunk is committed.
     pub(crate) fn hold(
         &mut self,

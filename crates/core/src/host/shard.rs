@@ -139,7 +139,7 @@ impl Shard {
         for output in outputs.extract_if(.., stays_in_its_group) {
             let Outgoing::ToActor(to, mail) = output else { unreachable!("it is a letter") };
             let letter = Envelope { to, via: cx.me.id, generation, mail };
-            log.early_letters.push((letter, log.is_hurried()));
+            log.early_letters.push((letter, false));
             cx.wake_now();
         }
         log.hold(cx, chunk.max(self.hold), outputs);

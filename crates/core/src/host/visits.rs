@@ -242,11 +242,12 @@ impl Host {
         }
         slot.usage.note_visit(&report, lane, self.shards.is_closing(id));
         let cut = std::mem::replace(&mut slot.waited_for_cut, Instant::NEVER);
+        let is_late = report.turns > 0 && cx.is_past(cut);
         if report.turns > 0 {
             self.scheduler.note_turns(cx);
-            if cx.is_past(cut) {
-                log.hurry();
-            }
+        }
+        if is_late {
+            log.hurry();
         }
         if slot.unsaved.is_some() {
             cx.note_real_time();
@@ -261,7 +262,9 @@ impl Host {
             let missed = report.outputs.extract_if(.., |it| it.is_a_delivery()).collect();
             self.hold_early(cx, log, id, missed);
         }
+        let earlier = log.early_letters.len();
         self.log_part(cx, log, id, Part::Report(report));
+        log.early_letters.iter_mut().skip(earlier).for_each(|(_, it)| *it = is_late);
     }
 
     /// Finishes a visit, once its entries are in the log.
