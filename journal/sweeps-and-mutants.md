@@ -86,6 +86,49 @@ At bcc2ff1c, two of 100,000 fresh seeds failed, each by a wait. Neither is mende
 | 622034301 | A player waited 3.06 s. The plan's pool for mail had one byte, and a letter for a new actor held it for 3.8 s. That actor probably waited for an upload, since the plan had room for only 2 KB of idle actors. |
 | 622083088 | Recoveries never ended. One node had lost the object store for good, and all the others had restarted. They could not prove to it that they share its store. That is now a stated limit. |
 
+## The sweeps from 800000000
+
+These are the first with groups, seats, pools, tags and several hosts together. They ran at the lowest priority on a machine with a load of 100 to 200, and got about one seed a second. So they came to **7,301 seeds, and not to 100,000.**
+One failed, by a wait. Only one seed in 700 has all five features, so `sweep --features 4` now picks those that have at least four.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 583319b2 | 2,500, from 800000000 | 0 |
+| 583319b2 | 737 with pools and lent hosts, from 801000000 | 0 |
+| 7066abb2, with the changes of 82cd9652 and 373c6273 | 1,264 with `--features 4`, from 801012000 | 0 |
+| 30a39609, a few commits earlier | 300, from 801072000 | 0 |
+| 95dc6524 | 2,500, from 802000000 | 1 |
+
+The seeds that had been left open were replayed at 583319b2. A change moves a seed, so a pass shows no mend. `sweep --like SEED` now gives other seeds one seed's plan.
+
+| seed | outcome |
+| --- | --- |
+| 802000203 (new), 7304195 | **Fail,** by waits of 3.3 and 3.0 s. With windows of 200 bytes and no quota, an ask waits behind pushes that come one at a time. That is the known issue of tiny pools, which now has a test. |
+| 9200154 | **Fails,** by a wait of 3.0 s. Heavy messages pass a pool of 4 KB more slowly than they are sent. It is the same issue. |
+| 91000310, 91000133, 282, 690200223 | Pass, and so do 100 seeds with each one's plan. The first two had failed with altered settings, which were not tried. No cause was found or mended. |
+| 7100465, 910152 | Pass. |
+
+**The excuse for seats hid nothing that we could find.** With seats, the simulator had excused any hang-up of a library that had been asked to hand over. Now it excuses only the end of the very connection that was sent to one URL,
+by a node that takes clients, for a player that has joined an actor with seats, once a newer connection exists. A hundred seeds with such handovers pass.
+
+Three stories fail with other draws than their own. None was changed.
+
+| story | seeds | cause |
+| --- | --- | --- |
+| `a_busy_match_that_has_ended…` | 12, 59, and 2 of 500 more | The simulated balancer gives a new player's first three dials to the machine without power. |
+| `an_image_does_not_grow…` | 13 and 34, of 200 | One look finds 103 or 106 KB, where 100 are allowed. By reading, a snapshot comes only after the visit that passes the limit. |
+| `a_writer_without_the_directory_goes_on_beside…` | 35 | A replica reboots while the recovery of a node that is gone for good still needs it. That is a stated limit of two failures. |
+
+### The mutants
+
+Only 51 of the 312 were run, at 583319b2 and at later commits up to 95dc6524, since each took over a minute to build. Those are 44 of the 60 that are new since 7d97cce5, and 7 that have changed. All are caught now. **Four were not at first, so expect more such among the rest.**
+
+| mutant | cause | mend |
+| --- | --- | --- |
+| `a-holder-never-says-that-it-lacks-a-client` | The control loop now answers in the story's case, so no test reached the gateway's own answer. | A test of the gateway, and a mutant for each. |
+| `mended-objects-ignore-the-budget`, `new-holder-does-not-call` | The stories that they named no longer catch them. | Each names another story, which does. |
+| `founding-ignores-the-backups-version` | Its story failed, but named no seed, and the script looked only for that. | The script. |
+
 ## Where the simulator was wrong
 
 | seed | what happened | the change |
