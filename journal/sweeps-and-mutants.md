@@ -88,8 +88,8 @@ At bcc2ff1c, two of 100,000 fresh seeds failed, each by a wait. Neither is mende
 
 ## The sweeps from 800000000
 
-These are the first with groups, seats, pools, tags and several hosts together. They ran at the lowest priority on a machine with a load of 100 to 200, and got about one seed a second. So they came to **7,301 seeds, and not to 100,000.**
-One failed, by a wait. Only one seed in 700 has all five features, so `sweep --features 4` now picks those that have at least four.
+These are the first with groups, seats, pools, tags and several hosts together. They ran at the lowest priority on a machine with a load of 100 to 200, and got about one seed a second. So they came to **7,901 seeds, and not to 100,000.**
+Two failed, neither by a loss, a repeat or a reordering. Only one seed in 700 has all five features, so `sweep --features 4` now picks those that have at least four.
 
 | commit | seeds | failed |
 | --- | --- | --- |
@@ -98,12 +98,14 @@ One failed, by a wait. Only one seed in 700 has all five features, so `sweep --f
 | 7066abb2, with the changes of 82cd9652 and 373c6273 | 1,264 with `--features 4`, from 801012000 | 0 |
 | 30a39609, a few commits earlier | 300, from 801072000 | 0 |
 | 95dc6524 | 2,500, from 802000000 | 1 |
+| da3441f3, nearly a39553dd | 600, from 803000000 | 1 |
 
 The seeds that had been left open were replayed at 583319b2. A change moves a seed, so a pass shows no mend. `sweep --like SEED` now gives other seeds one seed's plan.
 
 | seed | outcome |
 | --- | --- |
 | 802000203 (new), 7304195 | **Fail,** by waits of 3.3 and 3.0 s. With windows of 200 bytes and no quota, an ask waits behind pushes that come one at a time. That is the known issue of tiny pools, which now has a test. |
+| 803000353 (new) | **Fails, and is not traced.** All three nodes go on uploading for 90 s, though no turn runs and no shard moves in the last 18 s. They have four lent hosts, real-time actors and parked inputs. It passes at 95dc6524, which may only have moved it. |
 | 9200154 | **Fails,** by a wait of 3.0 s. Heavy messages pass a pool of 4 KB more slowly than they are sent. It is the same issue. |
 | 91000310, 91000133, 282, 690200223 | Pass, and so do 100 seeds with each one's plan. The first two had failed with altered settings, which were not tried. No cause was found or mended. |
 | 7100465, 910152 | Pass. |
