@@ -52,6 +52,9 @@ impl Upkeep {
         }
         // The port opens only now that the rules guard it.
         tunnel::set_up(device, self.config.mtu).map_err(cannot("open the tunnel's port"))?;
+        // A deleted device took its routes along. Those that are no longer wanted could never be restored.
+        self.routes
+            .retain(|_, it| !matches!(it, Route::Tunnel { device: old, .. } if *old != device));
         for (to, route) in self.wanted_routes(steering, device) {
             if self.routes.get(&to) != Some(&route) {
                 tunnel::set_route(to, route).map_err(cannot("set a route"))?;
