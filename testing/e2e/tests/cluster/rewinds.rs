@@ -1,5 +1,6 @@
 //! Real-time kinds: what their clients are shown early, and what only a crash may take back.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -103,8 +104,11 @@ fn under_fire(stage: &Stage, event: impl FnOnce(&str) -> Result<()>) -> Result<[
     thread::scope(|scope| {
         let shooting = gunners.each_ref().map(|gunner| scope.spawn(|| keep_shooting(gunner)));
         let await_loot = || gunners.iter().try_for_each(Gunner::await_loot);
-        let outcome = await_loot().and_then(|()| event(&home)).and_then(|()| await_loot());
+        let play = || await_loot().and_then(|()| event(&home)).and_then(|()| await_loot());
+        // The scope waits for the gunners, also after a panic.
+        let outcome = catch_unwind(AssertUnwindSafe(play));
         is_over.store(true, Relaxed);
+        let outcome = outcome.unwrap_or_else(|panic| resume_unwind(panic));
         shooting.into_iter().try_for_each(|it| it.join().expect("it doesn't panic")).and(outcome)
     })?;
     let rewinds = [gunners[0].finish(stage)?, gunners[1].finish(stage)?];
