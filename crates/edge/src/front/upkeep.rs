@@ -131,3 +131,36 @@ impl Upkeep {
         replies.into_iter().chain(doors).chain(echo).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use decant_core::api::front::Hash;
+    use nix::sched::{CloneFlags, unshare};
+
+    use super::*;
+
+    #[test]
+    fn a_deleted_tunnel_is_restored_though_it_had_a_route_that_is_no_longer_wanted() {
+        if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
+            return eprintln!("SKIPPED: a tunnel needs root, and a namespace was refused: {error}");
+        }
+        let layout = Layout {
+            address: "10.0.0.100:443".parse().unwrap(),
+            network: Ipv4Addr::new(198, 18, 0, 0),
+            doors: 4,
+            tunnel_port: 7401,
+            hash: Hash::Jhash,
+            is_shared: false,
+        };
+        let host = Ipv4Addr::new(10, 0, 0, 1);
+        let mut upkeep = Upkeep::new(FrontConfig { layout, host, mtu: 1500, outside: None });
+        upkeep.repair(&Steering { echo: Some(host), ..Steering::default() }).unwrap();
+
+        let deleted = Command::new("ip").args(["link", "del", &device_name(&layout)]).status();
+        assert!(deleted.unwrap().success());
+        assert!(upkeep.repair(&Steering::default()).unwrap());
+        assert!(!upkeep.repair(&Steering::default()).unwrap());
+    }
+}
