@@ -57,6 +57,10 @@ All actors slept, and none woke. Times are the median and the p99 in ms, for ten
 Two common tags with little in common are the worst case: the search leaps through the whole of the shorter list, in bounded steps between which turns run.
 A game avoids that by a tag that joins the two.
 
+That case was later made cheaper in two ways. A cursor walks to a near actor, and leaps from the index's root only after 16 steps. And an owner that is asked again no longer has both of its answers followed.
+In the same setup, on four cores of a machine with a load of 140, two runs of 100 such queries had medians of 72 and 63 ms, and p99s of 126 and 138. The two changes were not timed apart, and only the cursor has a test.
+The other queries' medians were 2.5 ms by the admin API, 1.5 to 2.4 from a handler and 5.7 to 8.6 by HTTP, alike at 1,000 actors and at a million. Their p99s were 8, 8 and 16 ms.
+
 Deriving and comparing unchanged tags takes 36 ns for one tag, 57 ns for two, 0.3 µs for 11, 1.2 µs for 41 and 3.3 µs for 128.
 A sleeper with three tags counts 430 bytes in the budget, with its row.
 
