@@ -121,7 +121,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Fixed costs and a drain's worst waits](drain-waits.md): why pinning and a shorter commit interval gained nothing, and why data leaves as slowly as clients.
 - [Fewer allocations](cheap-messages.md): counting what a message costs, and why io_uring would let a disk stop the loop.
 - [Checkpoints in step, and the order of a pass](checkpoints-in-step.md): a second trace of the worst waits, and a dozen changes that gained nothing.
-- [The commits that a moved player waits for](commits-in-a-pause.md): four that were needless, digests for moved clients, and a guess about quotas of CPU time.
+- [The commits that a moved player waits for](commits-in-a-pause.md): four that were needless, a failed try of digests for moved clients, and a guess about quotas of CPU time.
 - [Failing closed](failing-closed.md): the token in force, strict reading of saved bytes, and the last small changes to values.
 - [Generated clients](generated-clients.md): descriptions in place of generated logic, mirrors that change in place, and a quicker reader.
 - [Exact values](exact-values.md): 64-bit ids, NaN and `Some(None)` in each library and in JSON, and C#'s own awaitable.

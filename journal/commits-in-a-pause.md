@@ -21,6 +21,8 @@ Each figure is from the change's story, whose commit interval is 50 ms, without 
 - **The first matters most for hot rooms.** In ten moves of one room of `busy-rooms`, its slow actor waited 5 to 19 ms before the fence, and the fence took 3 to 12.
   The source still waits for the commit if over 1 MB lacks one, since the whole shard would otherwise wait for that behind the fence.
 - **The last was a wrong belief,** that a log lacks a session's later holders. It has always had them. After one roll, nearly all channels of a cluster are of that sort.
+  **That change [was taken out again](attempts/digests-for-moved-channels.patch).** With it, the test kit's `timers_answers_results_returns_and_leaves_go_on_by_themselves` failed each time: inputs that waited for a backlogged receiver didn't go on after a move.
+  The cause was not traced. It may be only the kit's leaping clock, or an attach may have been what woke the actor.
 - **Huge pages now take a fiftieth of a core at most.** A collapse took up to 9 ms, and one came every 20 ms while a target's heap grew. That thread was among the three busiest in 3 of the 16 fullest periods of 20 ms.
 - **A drain by handovers** walks all connections in each tick. Looking for seats was 36 of that walk's 61 ms in one drain, and is now skipped where there are none.
 

@@ -55,6 +55,6 @@ impl Gateway {
             let state = self.connections.get(id).and_then(|it| it.channels.get(channel));
             !state.is_some_and(|it| it.in_flight() > 0 && TICK * it.silent_ticks < round / 8)
         });
-        self.attach_within(cx, channels, TICK.min(round / 8), |_| true);
+        self.attach_within(cx, channels, TICK.min(round / 8), |_, _| true);
     }
 }

@@ -158,8 +158,8 @@ impl Gateway {
     /// The same, but the idle channels are spread over `span`.
     pub(super) fn reroute_within(&mut self, cx: &mut Context, range: Range, span: Duration) {
         let channels = self.shared.channels_to(range).collect();
-        self.attach_within(cx, channels, span, |state| {
-            !span.is_zero() && state.is_known_to_its_actor() && state.mirror.is_none()
+        self.attach_within(cx, channels, span, |connection, state| {
+            !span.is_zero() && state.is_holder_logged(connection.epoch) && state.mirror.is_none()
         });
         self.shared.disconnect_notices.reroute(cx, range);
     }
@@ -170,11 +170,12 @@ impl Gateway {
         cx: &mut Context,
         channels: Vec<ChannelKey>,
         span: Duration,
-        may_wait: impl Fn(&ChannelState) -> bool,
+        may_wait: impl Fn(&Connection, &ChannelState) -> bool,
     ) {
         let (idle, others): (Vec<_>, _) = channels.into_iter().partition(|(_, id, channel)| {
             let Some(connection) = self.connections.get(id) else { return false };
-            (connection.channels.get(channel)).is_some_and(|it| !it.is_waiting() && may_wait(it))
+            (connection.channels.get(channel))
+                .is_some_and(|it| !it.is_waiting() && may_wait(connection, it))
         });
         let rerouting = &mut self.rerouting;
         rerouting.due.extend(others.into_iter().map(|(_, id, channel)| Step::Channel(id, channel)));

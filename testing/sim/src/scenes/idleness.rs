@@ -83,19 +83,6 @@ fn few_idle_channels_attach_after_a_move_and_all_get_the_next_broadcast() {
 }
 
 #[test]
-fn few_idle_channels_attach_after_a_move_though_their_clients_have_changed_nodes() {
-    tell_with(with_many_actors, |world| {
-        let seats = world.fill([SAVED; 100].into_iter())?;
-        (2..5).try_for_each(|host| world.restart_by_a_drain(host))?;
-        world.place(SAVED, 0)?;
-        world.run_for(10 * SECOND)?;
-        let (_, mail) = world.cost_of(5 * SECOND, |world| world.place(SAVED, 1))?;
-        ensure!(mail < 40, Progress, "the move took {mail} frames of mail");
-        world.ask(seats[0], Deed::Broadcast)
-    });
-}
-
-#[test]
 fn the_confirmation_of_a_letter_costs_no_visit() {
     let without_checkpoints = |plan: &mut Plan| {
         plan.config.sleep_after = Duration::from_secs(60);

@@ -42,15 +42,15 @@ fn a_channel_that_waits_attaches_at_once_and_the_idle_ones_in_turn_if_their_dige
 }
 
 #[test]
-fn the_channels_of_a_socket_that_has_moved_attach_at_once_until_their_actor_has_answered() {
+fn the_channels_of_a_socket_that_has_moved_attach_at_once() {
     let it = &mut idle();
     let exported = it.gateway.export(&it.cx, Cramped::ID).unwrap();
     it.gateway.import(&mut it.cx, Cramped::ID, &exported);
     let channels = &mut it.gateway.connections.get_mut(&Cramped::ID).unwrap().channels;
-    channels.values_mut().take(1).for_each(|state| state.download.note_attached(false));
+    channels.values_mut().for_each(|state| state.download.note_attached(false));
     it.frames();
     it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
-    assert_eq!(attaches_after(it, 0), 3);
+    assert_eq!(attaches_after(it, 0), 4);
 }
 
 #[test]
