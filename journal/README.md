@@ -176,7 +176,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
 - [The lab](lab.md): how real clusters are checked and cleaned up.
 - [The lab across machines](lab-across-machines.md): how parts keep in step and on one clock, and what 50 and 200 machines found. *Partly superseded.*
-- [Two hundred machines](two-hundred-machines.md): a roll, 50 drains at once and a zone without power, each against its control.
+- [Two hundred machines](two-hundred-machines.md): a roll, 50 drains at once and a zone without power, each against its control. *Partly superseded.*
 - [A few dozen machines](a-few-dozen-machines.md): a third of the nodes leaving, and a zone without power, at the customer's density.
 - [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [Making `make test` short and steady](test-time.md): how the tests share a machine, and why some were flaky.

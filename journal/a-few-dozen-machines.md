@@ -12,39 +12,74 @@ and a process that is killed there refuses connections, where a machine without 
 Both depend on each node's load more than on the number of nodes. With 18 nodes, a zone has six, which is enough for a recovery to take the path of many deaths.
 `machines-third.toml` and `machines-zone-lost.toml` are the workloads.
 
+**Both goals are near, and neither is met.** Every one of 16 runs passed every check. In the last round the drains took 10.5 to 13.2 s, with 1.0 to 2.5 times the control, and the worst wait after a zone's loss was 4.7 to 5.9 s.
+
 ## The machines
 
-43 VMs: 18 of six cores for the nodes, which were told of four; nine of four cores for Garage; three for etcd; twelve for the clients; and the director's.
+43 VMs: 18 of six cores for the nodes, which were told of four; nine of four cores for Garage; three for etcd; twelve for the clients; and the director's. All runs together took 174 core-hours.
 A VM's traffic goes through a tunnel on its own cores, and no round trip is under 2 ms, which is the one between zones too. The hosts took up to 3.5 of a VM's six cores away, and their processors differ by up to a factor of two.
 The clients had the library's own timings. A zone was first cut off and then lost its power, so nothing answered for it.
 
-## The first round
+**Each round had other machines, so the rounds can't be compared closely,** and no change was timed alone.
 
-All at 583319b2. Every run passed every check, with 1.7 to 2.1 million messages.
+## Every run
 
-| seed | what happened | outcome |
-| --- | --- | --- |
-| 101 | Six nodes drained at once. | Main number 126 ms, against 131 ms. The actors were gone after 4.1 s, and the connections after 8.2 s. |
-| 102 | A zone was lost, without etcd's leader. | The worst wait was 5.06 s. |
-| 103 | A zone was lost, with the leader. | 5.70 s |
-| 104 | The same. | 5.14 s |
+Each had 1.7 to 2.1 million messages, and checked about 218,000 states. No live node was taken for dead, and only a lost zone's clients reconnected.
+583319b2 is from before the changes below. 95dc6524 has them all, and da3441f3 lacks the rule for elections. Both also have other work on drains and handovers.
 
-We had expected the store to set the worst waits again. It held reads up for one to two seconds, until its members had given up their links to the dead. But two other causes were larger.
+| code | seed | main number, ms | control, ms | actors gone, s | safe, s |
+| --- | --- | --- | --- | --- | --- |
+| 583319b2 | 101 | 126 | 131 | 4.1 | 8.2 |
+| 95dc6524 | 202 | 89 | 428 | 4.1 | 7.9 |
+| | 204 | 184 | 271 | 6.7 | 10.5 |
+| | 206 | 413 | 356 | 3.9 | 9.1 |
+| da3441f3 | 302 | 163 | 135 | 4.3 | 10.5 |
+| | 304 | 164 | 172 | 5.1 | 13.2 |
+| | 306 | 362 | 148 | 5.9 | 12.7 |
 
-## What the waits were made of
+The handovers set every drain's time. We didn't find out why the last round's were slower. Its generators lagged by 7 to 8 ms at p99, and those of the earlier drains by 2 to 5.
+The controls vary threefold, so a single ratio says little.
 
-**A message put its client's ping off.** In run 102 all shards were open after 2.9 s, yet the last clients came after 4.7 s. A listener dials 3.5 s after the door last spoke. But one that sent a message began to count anew,
+| code | seed | etcd's leader lost | deaths declared, s | last shard open, s | worst wait, s | slowest login, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 583319b2 | 102 | no | 1.6 to 1.7 | 2.9 | 5.06 | 27 |
+| | 103 | yes | 2.9 to 3.0 | 4.5 | 5.70 | 21 |
+| | 104 | yes | 1.8 to 3.2 | 3.7 | 5.14 | 21 |
+| 95dc6524 | 201 | yes | 1.6 to 1.7 | 2.8 | 4.42 | 15 |
+| | 203 | yes | 1.7 to 2.0 | 3.3 | 4.59 | 21 |
+| | 205 | no | 1.7 to 2.0 | 3.5 | 6.38 | 15 |
+| da3441f3 | 301 | yes | 3.4 | 4.0 | 5.35 | 21 |
+| | 303 | yes | 2.7 to 2.8 | 3.5 | 4.65 | 21 |
+| | 305 | no | 1.7 to 1.8 | 3.7 | 5.92 | 15 |
+
+The times count from the order to cut the zone off, which took about 0.2 s to act. In run 102 we didn't look for the leader, but no node reported an outage.
+In run 205 a node that had lost 2.8 cores to its host emptied itself as sick, 15 s after the fault.
+
+## What was mended
+
+**A message put its client's ping off.** In run 102 the last clients came after 4.7 s. A listener dials 3.5 s after the door last spoke. But one that sent a message began to count anew,
 so a message after 2.7 s of silence made that 4.9 s. Among 30,000 clients some always do. Such a message now leaves the listener's times as they are, in all three libraries.
 Pinging at once was the other way. It would have added a ping to each message that follows two seconds of quiet.
 
-**An election cost a second timeout.** In run 103 etcd had a leader again after about 1.4 s, and the deaths were declared after 2.9 s. [An outage doesn't count](bugs/the-end-of-an-outage-killed-sound-nodes.md) towards a silence,
-since the watcher may have been cut off itself. Now it does count if it lasted at most 3 s, the watcher's own log committed throughout, and another watcher agrees.
-Counting longer outages too would give up nodes whose links return a moment after etcd. A node also asks etcd again after 50 ms at first, in place of 400.
-
-**A third of the watches were on the dead member.** A watch was given up only 0.5 s after a probe had shown that it lacked a change, and the first changes that it lacked were the deaths.
+**A watch could stay on the dead member of etcd.** It was given up only 0.5 s after a probe had shown that it lacked a change, and the first changes that it lacked were the deaths.
 In run 103 two recoveries began 0.6 s after their deaths, which we take for that. A quiet watch now asks its member for its status, and leaves if the next member answers first.
-A plain deadline would have ended the watches of starved nodes too. HTTP/2's pings won't do, since etcd allows one in 5 s.
+A plain deadline would have ended the watches of starved nodes too. A node also asks etcd again after 50 ms at first, in place of 400.
 
-**No neighbour read an index.** In run 102 one coordinator began 1.1 s late, with reads of the store that hung meanwhile. An index's read is now hedged like an image's. Its size isn't known, so the first short piece ends it.
+**No neighbour read an index.** In run 102 one coordinator began 1.1 s late, while reads of the store hung. An index's read is now hedged like an image's. Its size isn't known, so the first short piece ends it.
 
-**Left alone.** Deaths that are declared one by one give a dead node two or three coordinators, and the first three are spread as if they were alone. Run 104 made 139 offers where run 102 made 18, and balancing then moved 14 shards.
+## What was taken back
+
+**An election costs a second timeout.** [An outage of etcd doesn't count](bugs/the-end-of-an-outage-killed-sound-nodes.md) towards a silence, since the watcher may have been cut off itself.
+We let it count if it lasted at most 3 s, the watcher's own log committed throughout, and another watcher agreed. The deaths were then declared about a second sooner, as runs 201 and 203 show.
+
+The guess was that a log which commits shows its node to be on the larger side. It doesn't: the smaller side may hold its own replicas. A second reader, a model, cut five neighbours of 15 nodes off for 2.8 s in the simulator,
+with etcd out for 2 to 2.4 s. Four sound nodes were declared dead in each of ten seeds, and none without the rule. That breaks promise 6. Our own story had cut every link, so no log committed in it.
+[The patch](attempts/election-counts-as-silence.patch) is kept.
+
+## What is left
+
+- **The store sets the worst waits.** Each new owner reads 20 to 50 MB, and a player waits for the slowest read of its actor. Garage's members gave up their links to the dead only after 2 to 4.5 s, since an idle link isn't timed.
+  In runs 205 and 305 reads also took over a second on average at some nodes, and a member lost over a core to its host. Hedges carry only 1 MB at a time. Nothing is read before a shard opens.
+- **Logins are in no worst wait.** A new player who is given the addresses of machines without power loses 3 s or more at each. The lab gives each nearly all addresses, and drops the dead ones only after 3 s.
+  We infer that cause from the times, which are all multiples of 3 s.
+- **Deaths that are declared one by one** give a dead node several coordinators, and the first three are spread as if they were alone. Run 104 made 139 offers where run 102 made 18, and balancing then moved 14 shards.

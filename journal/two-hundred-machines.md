@@ -1,5 +1,7 @@
 # Two hundred machines, in three zones
 
+*Partly superseded. [Later runs of 18 nodes](a-few-dozen-machines.md) bore the full density, and lost a zone with a worst wait of about 6 s.*
+
 ## The question
 
 On one machine of 32 cores, `fleet-200` runs out of CPU and its players wait 14 s. The [one earlier run on 200 machines](lab-across-machines.md#what-two-hundred-machines-found)
