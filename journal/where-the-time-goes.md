@@ -159,3 +159,57 @@ No run had an error, and the two old runs of `big-nodes` failed by their deadlin
 **The hosts' threads lower the quiet median of `big-nodes` by a third, and do nothing for its drain.** With only the gateways on threads, its main number was the same, its drain took 7 s, and a message cost 75 µs in place of 85.
 The loop now waits for a core as long as it runs, so the limit is the machine again, and a message has to get cheaper.
 `drain-one` gains a quarter of its main number. `third-of-the-fleet` shows no gain, and `busy-rooms` may be a little worse. The huge pages' 7% shows in none of these.
+
+## At 95dc6524: the last runs
+
+These ran in turn with 7d97cce5, both in the newer lab, on seeds 9301 to 9303, and 9401 to 9403 for `fleet-200`. The host took 0.3 cores at most.
+A few fixes came later and were not timed. One of them reverts be585746, the digests for moved channels, which may change the drains of `fleet-200`.
+
+| | 7d97cce5 | 95dc6524 | goal |
+| --- | --- | --- | --- |
+| `drain-one`: main number, ms | 25, 177, 44 | 24, 20, 20 | 10 |
+| its actors gone; connections gone; safe, s | 1.4 to 1.5; 3.5 to 4.3; 3.8 to 4.5 | 3.3 to 3.4; 3.5; 3.7 to 3.8 | |
+| its quiet median; p99, ms | 5.5 to 5.6; 12.0 to 12.5 | 5.2 to 5.8; 10.4 to 11.9 | 2.5 |
+| its CPU time, µs | 177, 176, 177 | 182, 171, 175 | 100 |
+| its cores: programs, system calls, interrupts, idle | 28%, 18%, 10%, 43% | 32%, 17%, 8%, 43% | |
+| `third-of-the-fleet`: main number, ms | 68, 46, 61 | 42, 35, 49 | 25 |
+| its actors gone; connections gone; safe, s | 1.7 to 1.8; 3.9 to 4.0; 4.2 to 4.3 | 3.3; 3.9; 4.1 to 4.2 | |
+| its quiet median; p99, ms | 4.8 to 5.2; 10.3 to 11.0 | 4.7 to 4.9; 9.3 to 9.7 | |
+| its CPU time, µs | 339, 311, 333 | 317, 320, 327 | 150 |
+| its cores | 30%, 19%, 12%, 36% | 31%, 18%, 10%, 40% | |
+| `busy-rooms`: main number, ms | 85, 80, 97 | 74, 76, 58 | 40 |
+| its actors gone; connections gone; safe, s | 1.3 to 1.5; 3.4 to 3.5; 3.7 | 3.3 to 3.7; 3.5 to 3.6; 3.7 to 3.8 | |
+| its quiet median; p99, ms | 4.6 to 4.8; 24 to 28 | 4.9 to 5.3; 20 to 26 | |
+| its CPU time, µs | 465, 456, 455 | 460, 472, 457 | |
+| its cores | 27%, 19%, 7%, 47% | 29%, 17%, 6%, 47% | |
+| `big-nodes`: main number, s | 9.6 (**failed**), 2.0, 4.5 (**failed**) | 0.77, 1.85, 0.99 | 0.05 |
+| its actors gone; connections gone; safe, s | 6.5 to 7.8; 8.9 to 10.0; 14.7 to 15.2 | 6.6 to 7.1; 7.1 to 8.1; 7.5 to 8.6 | 6 |
+| its quiet median; p99, ms | 113, 104, 99; 237 to 275 | 80, 142, 85; 205 to 375 | 8 |
+| its CPU time, µs | 72 to 74 | 85 | |
+| its cores | 43%, 20%, 13%, 24% | 51%, 19%, 14%, 15% | |
+| `fleet-200`: main number, s | 38, 30, 72 | 2.3, 5.2, 1.8 | 0.3 |
+| its slowest drain, s | 48, 36, 57 | 19, 23, 21 | 15 |
+| its actors gone; connections gone, s | 34, 33, 54; 47, 33, 54 | 18, 16, 15; 19, 22, 20 | |
+| its quiet median; p99, ms | 240, 187, 1,089; 6,656, 3,196, 7,759 | 157, 172, 162; 296, 355, 307 | |
+| its CPU time, µs | 440, 430, 453 | 296, 335, 301 | 200 |
+| its cores | 52%, 27%, 18%, 1% | 46%, 24%, 16%, 13% | |
+| its last draining loop: ran, waited for a core | 5 to 6%, 78 to 89% | 4 to 6%, 54 to 66% | |
+
+The shares of the cores are medians. Two old runs of `big-nodes` failed by their deadline, and all others passed.
+
+**Every median main number fell, and none meets its goal.** `fleet-200` gained the most, with waits a sixteenth as long and a message 30% cheaper. Its quiet median is 160 ms, against 100 at de633e16.
+A message costs the small workloads what it did, and `big-nodes` 15% more. System calls and interrupts still take a quarter of the cores in the small workloads, and 40% in `fleet-200`.
+
+**Behind a load balancer,** `third-of-the-fleet` had a main number of 352 ms, in one run at cc8120ce. The median of all messages rose from 6 ms to between 37 and 81 for the four seconds of the handovers.
+So everybody queues then, and the cause is no single stall.
+
+**Four fault workloads were slower than before,** though they were to get no worse. Each figure is one run, and the two sides did not run in turn, so noise is not ruled out. We have not sought the causes.
+
+| | [before](earlier-benchmarks.md#the-last-figures-before-partitions) | cc8120ce |
+| --- | --- | --- |
+| `overload-300`: drain; main number | 9.2 s; 33 s | 16.9 s; 45 s |
+| `starved`: drain | 21 s | 37 s |
+| `sick-node`: worst wait | 20 s | 26 s |
+| `failover`: worst wait when a node falls silent | 2.36 s | 2.68 s |
+
+At cc8120ce, `zone-lost` (1.08 s against 0.96) and `directory-outage` (95 ms against 88) stayed within their goals. `release` had 43 to 53 ms at 583319b2, against one earlier run of 30.
