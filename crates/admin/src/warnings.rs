@@ -18,7 +18,6 @@ pub(crate) fn warnings(cluster: &ClusterStatus) -> Vec<String> {
         too_few_zones(&active),
         small_zone(&active),
         different_doors(&active),
-        idle_pools(cluster, &active),
         disagreement(&active, "replicas", |terms| terms.replicas as u64),
         disagreement(&active, "lease_ms", |terms| terms.lease_ms),
         disagreement(&active, "session_timeout_ms", |terms| terms.session_timeout_ms),
@@ -52,11 +51,6 @@ fn small_zone(nodes: &[&Identity]) -> Option<String> {
              stops actors; add nodes to it"
         )
     })
-}
-
-fn idle_pools(cluster: &ClusterStatus, nodes: &[&Identity]) -> Option<String> {
-    (cluster.upgrade.version.gate::<20>().is_none() && nodes.iter().any(|it| !it.pools.is_empty()))
-        .then(|| "the game's pools count only after `decant upgrade finish`".into())
 }
 
 fn different_doors(nodes: &[&Identity]) -> Option<String> {

@@ -12,16 +12,13 @@ use std::ops::RangeInclusive;
 use serde::de::Visitor;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// Why a member's address is refused while version 19 is active, whose nodes can't read it.
-pub const NO_GROUPS_YET: &str = "groups need version 20 of Decant; run `decant upgrade finish`";
-
 /// A version of all that nodes send and store.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
 impl Version {
     /// This build's own. The first change of a layout after a release raises it by one.
-    pub const NEWEST: Self = Self(20);
+    pub const NEWEST: Self = Self(21);
     /// That of the release before.
     pub const OLDEST: Self = Self(Self::NEWEST.0 - 1);
     /// The layout of a stored value that names no version.

@@ -1,6 +1,6 @@
 //! The name of an actor.
 
-use std::{cell::Cell, fmt, str::FromStr, sync::Arc};
+use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -19,10 +19,6 @@ pub struct Address(Arc<str>);
     Address::MAX_BYTES
 )]
 pub struct AddressError;
-
-thread_local! {
-    static REFUSES_MEMBERS: Cell<bool> = const { Cell::new(false) };
-}
 
 impl Address {
     /// The longest address.
@@ -75,19 +71,6 @@ impl Address {
         self.is_member().then(|| self.key().split_once('/'))?
     }
 
-    /// Runs code for which no text is a member's address, as in the releases before groups.
-    #[doc(hidden)]
-    pub fn without_members<T>(code: impl FnOnce() -> T) -> T {
-        struct Restore(bool);
-        impl Drop for Restore {
-            fn drop(&mut self) {
-                REFUSES_MEMBERS.set(self.0);
-            }
-        }
-        let _restore = Restore(REFUSES_MEMBERS.replace(true));
-        code()
-    }
-
     /// The whole address.
     pub fn as_str(&self) -> &str {
         &self.0
@@ -100,7 +83,6 @@ impl FromStr for Address {
     fn from_str(text: &str) -> Result<Self, AddressError> {
         let key = match text.strip_prefix('/') {
             None => after_word(text),
-            Some(_) if REFUSES_MEMBERS.get() => None,
             // The kind, the name, and the anchor's kind.
             Some(member) => after_word(member).and_then(after_word).and_then(after_word),
         };
@@ -157,7 +139,4 @@ fn a_members_address_names_its_anchor() {
     for text in ["/", "/a/b", "/a/b/c", "/a/b/c/", "//b/c/d", "/a//c/d", "/a/b//seat/ada/room/7"] {
         assert_eq!(parts(text), Err(AddressError), "{text}");
     }
-    assert!(Address::without_members(|| parts("/a/b/c/d").is_err() && parts("c/d").is_ok()));
-    let unwind = || Address::without_members(|| std::panic::resume_unwind(Box::new(())));
-    assert!(std::panic::catch_unwind(unwind).is_err() && parts("/a/b/c/d").is_ok());
 }

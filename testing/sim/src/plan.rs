@@ -169,8 +169,7 @@ impl Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7570_6772);
         plan.old_builds_percent = (rng.u8(..3) == 0).then(|| pick(rng, &[0, 0, 30]));
         plan.encode |= plan.old_builds_percent.is_some();
-        plan.has_groups =
-            plan.old_builds_percent.is_none() && Rng::with_seed(seed ^ 0x6772_6f75).u8(..5) < 2;
+        plan.has_groups = Rng::with_seed(seed ^ 0x6772_6f75).u8(..5) < 2;
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
         plan.sends_heartbeats = Rng::with_seed(seed ^ 0x6265_6174).u8(..4) > 0;
         plan.has_tags = Rng::with_seed(seed ^ 0x7461_6773).u8(..3) == 0;

@@ -51,8 +51,7 @@ impl World {
     /// Wakes every actor, and demands that each comes to run where it belongs.
     pub(crate) fn check_pools(&mut self) -> Verdict {
         let plan = &self.plan;
-        let is_hindered =
-            !plan.lasting().is_empty() || !plan.config.rebalance || !self.is_upgraded();
+        let is_hindered = !plan.lasting().is_empty() || !plan.config.rebalance;
         if !plan.pools.exist() || is_hindered {
             return Ok(());
         }

@@ -173,7 +173,7 @@ impl World {
 
     /// Demands that the index of a cluster at rest comes to be whole, with the tags of the game that runs.
     pub(crate) fn check_the_index(&mut self) -> Verdict {
-        if !self.plan.has_tags || !self.is_upgraded() {
+        if !self.plan.has_tags {
             return Ok(());
         }
         let processes = self.machines.iter().flat_map(|it| &it.process);

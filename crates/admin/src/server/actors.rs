@@ -36,9 +36,6 @@ const PAUSE_PER_HOP: Duration = Duration::from_millis(20);
 impl Node {
     pub(super) async fn list_actors(&self, mut request: ListRequest) -> Answer<ActorPage> {
         let (mut page, began) = (ActorPage::default(), Instant::now());
-        if request.kind.is_some() && self.cluster().await?.upgrade.version.gate::<20>().is_none() {
-            request.kind = None;
-        }
         loop {
             let part = self.list_shard(&request, &page.missing).await?;
             page.actors.extend(part.actors);

@@ -146,7 +146,7 @@ impl List {
     }
 
     async fn list(&self, cluster: &Cluster, output: Output, most: usize) -> Result<usize, Failure> {
-        let kind = cluster.status.upgrade.version.gate::<20>().and(self.kind.clone());
+        let kind = self.kind.clone();
         let ids = match &self.beside {
             Some(actor) => Range::group(cluster.entry.status().await?.address_key.id_of(actor)),
             None => Range::ALL,

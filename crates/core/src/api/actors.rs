@@ -235,7 +235,7 @@ pub struct ListRequest {
     pub stopped: bool,
     /// Whether only those with parked inputs are wanted.
     pub parked: bool,
-    /// Leaves out the actors that are known to be of other kinds. Nodes of version 19 refuse it.
+    /// Leaves out the actors that are known to be of other kinds.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kind: Option<String>,
 }

@@ -11,7 +11,6 @@ use decant_wire::Address;
 use super::members::Member;
 use super::records::ShardRecord;
 use crate::ids::NodeId;
-use crate::version::Version;
 
 /// The name of a pool.
 pub(crate) type Pool = Arc<str>;
@@ -37,10 +36,9 @@ pub(crate) struct Pools {
 }
 
 impl Pools {
-    /// The newest release decides for all nodes, or two releases would send an actor back and forth. Builds
-    /// before version 20 would give the pools' nodes their shares back.
-    pub(super) fn of(members: &[Member], version: Version) -> Self {
-        if version.gate::<20>().is_none() || !members.iter().any(|it| it.prefers_pools) {
+    /// The newest release decides for all nodes, or two releases would send an actor back and forth.
+    pub(super) fn of(members: &[Member]) -> Self {
+        if !members.iter().any(|it| it.prefers_pools) {
             return Self::default();
         }
         let members = || members.iter().filter(|it| !it.is_canary);

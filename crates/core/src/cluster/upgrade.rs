@@ -40,11 +40,6 @@ pub(crate) fn misfit(active: Version, Versions { oldest, newest }: Versions) -> 
         ));
     }
     let next = active.0 + 1;
-    if active < oldest && next == newest.0 {
-        return Some(format!(
-            "{start} has a game with groups; first roll to one without, and run `decant upgrade finish`"
-        ));
-    }
     (active < oldest).then(|| {
         format!("{start} is too new; first roll to a build of version {next}, and run `decant upgrade finish`")
     })

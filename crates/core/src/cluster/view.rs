@@ -130,7 +130,7 @@ impl View {
 
     pub(crate) fn apply(&mut self, entries: impl IntoIterator<Item = Entry>) -> Changes {
         self.updates += 1;
-        let (mut changes, version) = (Changes::default(), self.version());
+        let mut changes = Changes::default();
         let (mut touched, mut rewritten) = (BTreeSet::new(), BTreeSet::new());
         for (key, value) in entries {
             if let Some(first) = key.strip_prefix(records::SHARD) {
@@ -192,8 +192,8 @@ impl View {
             self.refresh_member(id, record, &mut changes);
         }
         self.totals = self.members.totals();
-        if changes.members || version != self.version() {
-            self.pools = Pools::of(self.members.all(), self.version());
+        if changes.members {
+            self.pools = Pools::of(self.members.all());
         }
         changes
     }

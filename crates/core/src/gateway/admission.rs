@@ -15,7 +15,6 @@ use crate::api::tuning::credit::PRICE_OF_OPENING;
 use crate::api::tuning::gateway::{BACKEND_CHANNELS, PLAYER_CHANNELS, PLAYER_JOINS, TRIAL};
 use crate::context::partition::Context;
 use crate::ids::ConnectionId;
-use crate::version::NO_GROUPS_YET;
 
 impl Gateway {
     /// Decides on a hello.
@@ -86,13 +85,12 @@ impl Gateway {
             && (is_repeat
                 || connection.recall.is_some()
                 || connection.standing != Standing::Admitted);
-        let verdict = if actor.is_member() && !cx.outlook.knows_groups {
-            Err(Failure::new(Code::Unknown, NO_GROUPS_YET))
-        } else if connection.grant.covers(actor) && connection.recall != Some(Recall::Stranger) {
-            check_room(cx, connection, binding.is_some())
-        } else {
-            Err(not_covered(cx, actor))
-        };
+        let verdict =
+            if connection.grant.covers(actor) && connection.recall != Some(Recall::Stranger) {
+                check_room(cx, connection, binding.is_some())
+            } else {
+                Err(not_covered(cx, actor))
+            };
         let verdict = verdict.and_then(|()| match binding {
             // It may repeat one that was admitted, and the renewal is only a round trip behind.
             None if awaits_renewal => Ok(()),

@@ -123,7 +123,6 @@ impl Partitions {
             has_the_time: cx.clock.is_set(),
             reaches_directory: cx.view.reachable,
             address_key: cx.view.address_key(),
-            knows_groups: cx.view.version().gate::<20>().is_some(),
             longest_session_timeout: cx.longest_session_timeout(),
         };
         if self.outlook.as_ref() != Some(&outlook) {

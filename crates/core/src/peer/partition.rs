@@ -88,8 +88,6 @@ pub(crate) struct Outlook {
     pub(crate) has_the_time: bool,
     pub(crate) reaches_directory: bool,
     pub(crate) address_key: AddressKey,
-    /// Whether all nodes can read the addresses of members.
-    pub(crate) knows_groups: bool,
     pub(crate) longest_session_timeout: Duration,
 }
 

@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use decant::Actor;
-use decant_core::version::NO_GROUPS_YET;
 use decant_e2e::tables::{Bet, Seat, Table};
 use decant_harness::{check, cluster::Plan, eventually, stage::Stage};
 use serde_json::json;
@@ -47,26 +46,4 @@ fn a_group_stays_together_and_its_addresses_work_everywhere() -> Result<()> {
         check!(lines.len() == 5 && lines.iter().all(|it| it.contains(&node)), "{list}")
     })?;
     has(&admin("where /seat/di/table/eu/7")?, " beside table/eu/7")
-}
-
-#[test]
-fn groups_wait_for_the_end_of_the_upgrade() -> Result<()> {
-    let stage = &Stage::start(crate::plan(3).with(&["hold_version=true"]))?;
-    // The release before can't read such an address, in a message between nodes or in a log.
-    let seat = Seat::beside(&Table::at(7), "ada");
-    let refusal = stage.player("ada", &seat).err().map(|why| format!("{why:#}"));
-    has(&refusal.unwrap_or_default(), NO_GROUPS_YET)?;
-    let shop = &stage.token("shop", &["*"], true);
-    assert_eq!(post(stage, shop, "/seat/ada/table/7/bet", "", "2")?.0, 400);
-    let file = tempfile::NamedTempFile::new()?;
-    std::fs::write(
-        &file,
-        json!({ "actor": seat.address(), "version": 1, "state": {} }).to_string(),
-    )?;
-    has(&decant(stage, "import").arg(file.path()).exits_with(5)?, NO_GROUPS_YET)?;
-
-    stage.kill("n3")?;
-    stage.set_own_settings("n3", &["hold_version=false"])?;
-    stage.restart_with("n3", env!("CARGO_BIN_EXE_scenario-node"), &["tables"])?;
-    eventually(|| has(&stage.log("n3"), "has a game with groups"))
 }

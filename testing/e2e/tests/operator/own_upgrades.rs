@@ -147,7 +147,6 @@ fn decant_rolls_forward_back_and_forward_with_a_kill_and_finishes() -> Result<()
     let (before, after) = (Version::OLDEST, Version::NEWEST);
     let status = || decant(cluster, "status").exits_with(0);
 
-    // The old build stores this one without a label.
     let sleeper = r#"{"actor": "ledger/sleeper", "version": 1, "state": {"accounts": {}}}"#;
     import(cluster, "", sleeper)?.exits_with(0)?;
     crate::actors::await_sleep(cluster, &Ledger::at("sleeper"))?;
@@ -156,7 +155,7 @@ fn decant_rolls_forward_back_and_forward_with_a_kill_and_finishes() -> Result<()
     new.roll(cluster, "--all", true)?;
     plain.iter_mut().try_for_each(Plain::write)?;
     has(&status()?, &format!("{before}; all builds are ready for {after}"))?;
-    has(&decant(cluster, &format!("actor list {find_empty}")).exits_with(5)?, "upgrade finish")?;
+    ensure!(eventually(|| listed(cluster, find_empty))?.contains("ledger/sleeper"));
     old.roll(cluster, "--all", true)?;
     plain.iter_mut().try_for_each(Plain::write)?;
     ensure!(decant(cluster, "upgrade finish --json").json(0)?["to"] == before.0);

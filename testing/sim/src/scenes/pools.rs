@@ -329,19 +329,3 @@ fn matches_that_come_and_go_between_drains_leave_no_shards_behind() {
         Ok(())
     });
 }
-
-#[test]
-fn pools_count_only_once_the_upgrade_of_decant_is_finished() {
-    let plan = |plan: &mut Plan| {
-        with_pool(plan);
-        plan.old_builds_percent = Some(0);
-    };
-    tell_balanced(plan, |world| {
-        matches().try_for_each(|actor| world.sit(actor).map(drop))?;
-        let before = world.count_steps("handed");
-        world.run_for(10 * SECOND)?;
-        ensure!(world.count_steps("handed") == before, Contract, "shards move for a pool");
-        world.order(0, Command::FinishUpgrade);
-        world.until_placed()
-    });
-}

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use decant_wire::{Address, Code, Failure};
+use decant_wire::{Code, Failure};
 
 use super::group::Group;
 use super::interim::Outlet;
@@ -246,12 +246,7 @@ impl Actor {
             outputs: Vec::new(),
         };
         let start = run.begin_turn(runtime, &input, (call, caller));
-        let handle = || state.run_handler(run.runner, culprit, call, turn);
-        // The release before could read no state or letter with a member's address.
-        let ran = match run.terms.version.gate::<20>() {
-            Some(_) => handle(),
-            None => Address::without_members(handle),
-        };
+        let ran = state.run_handler(run.runner, culprit, call, turn);
         let ran = ran.map_err(|why| match refused_by.take() {
             Some(receiver) if !runtime.tells_its_sender(&input) => {
                 match backlogged.iter().position(|it| *it == receiver) {

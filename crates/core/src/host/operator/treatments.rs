@@ -18,7 +18,6 @@ use crate::host::{Host, Journal};
 use crate::ids::ActorId;
 use crate::jobs::JobResult;
 use crate::time::Instant;
-use crate::version::NO_GROUPS_YET;
 
 pub(super) struct Treatment {
     ticket: Ticket,
@@ -130,11 +129,6 @@ impl Host {
             return Ok(false);
         }
         match (&ordered.remedy, self.actors.stopped(id)) {
-            _ if address.as_ref().is_some_and(Address::is_member)
-                && cx.view.version().gate::<20>().is_none() =>
-            {
-                return Err(Refusal::BadImport(NO_GROUPS_YET.into()));
-            }
             // An actor that doesn't exist yet must not obey a void order later.
             (Remedy::Import(_) | Remedy::Settle(_), _) if !self.has(id) => {
                 self.create(log, id, address.clone().ok_or(Refusal::NoSuchActor)?)
