@@ -617,3 +617,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [`read.token` could shut out the admin and `/healthz`](the-read-token-filled-the-admin-port.md)
 - [`read.token` saw values of states](the-read-token-saw-values-of-states.md)
 - [`set-clock` and a restore went by the wrong clock](orders-went-by-the-wrong-clock.md)
+- [A letter of a lost turn ran after a recovery, and the next letter was lost](a-letter-of-a-lost-turn-ran-after-a-recovery.md)

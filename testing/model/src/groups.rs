@@ -1,5 +1,6 @@
 //! A message that goes back and forth between two actors of one group. Each turn's letter may run once that turn
 //! is in the log, committed or not. An owner that is given up may only be frozen, and goes on with what it has in memory.
+//! A move forwards such letters, and may be given up. They can arrive at any later time.
 
 use std::collections::BTreeSet;
 
@@ -33,6 +34,8 @@ pub enum Flaw {
     ShowUnsaved,
     /// A checkpoint has an actor as it was captured, and not as it was at the cut.
     CaptureLate,
+    /// An owner takes a forwarded letter, though the group didn't come to it by a move from the node that forwarded it.
+    TakeAnyForwarded,
 }
 
 /// A turn is known by its number and the owner that ran it, since another's may differ.
@@ -52,6 +55,10 @@ struct Owner {
     unlogged: Vec<Turn>,
     log: Vec<Turn>,
     committed: usize,
+    /// The owner that has handed it the group. A recovery has none.
+    came_from: Option<usize>,
+    /// How many turns of its log had their letters forwarded by its last move.
+    forwarded: usize,
     is_given_up: bool,
 }
 
@@ -83,6 +90,8 @@ pub enum Step {
     Cut(usize),
     /// The checkpoint's images are taken.
     Capture,
+    /// The owner forwards the letters that wait, in a move that is then given up.
+    Forward(usize),
     /// The owner hands the group on, without waiting for its own commit.
     Move(usize),
     /// The owner is given up, and another goes on from what it has committed.
@@ -137,7 +146,10 @@ impl Groups {
             let is_early = number == by || self.has(Flaw::RouteEarly);
             let unlogged =
                 owner.unlogged.iter().filter(move |_| is_early && self.has(Flaw::RunUnlogged));
-            if is_early { &owner.log[..] } else { owner.saved() }.iter().chain(unlogged)
+            let takes_forwarded =
+                state.owners[by].came_from == Some(number) || self.has(Flaw::TakeAnyForwarded);
+            let sent = owner.committed.max(if takes_forwarded { owner.forwarded } else { 0 });
+            if is_early { &owner.log[..] } else { &owner.log[..sent] }.iter().chain(unlogged)
         });
         each.flatten().copied().collect()
     }
@@ -173,14 +185,17 @@ impl Groups {
                 state.checkpoint =
                     log.filter(|(at, it)| *at < length || is_late(it)).map(|it| *it.1).collect();
             }
-            Step::Move(by) => {
+            Step::Forward(by) | Step::Move(by) => {
                 let source = &mut state.owners[by];
                 let is_still = source.runs == [true; 2] && source.unlogged.is_empty();
                 (is_still && !source.is_given_up && state.moves < self.moves).then_some(())?;
-                source.runs = [self.has(Flaw::MoveApart), false];
-                let target = Owner::with(source.runs.map(|it| !it), &source.log);
-                state.owners.push(target);
-                state.moves += 1;
+                source.forwarded = source.log.len();
+                if step == Step::Move(by) {
+                    source.runs = [self.has(Flaw::MoveApart), false];
+                    let target = Owner::with(source.runs.map(|it| !it), &source.log);
+                    state.owners.push(Owner { came_from: Some(by), ..target });
+                    state.moves += 1;
+                }
             }
             Step::Die(by) => {
                 let deaths = state.owners.iter().filter(|it| it.is_given_up).count();
@@ -209,6 +224,7 @@ impl Model for Groups {
         for (by, owner) in state.owners.iter().enumerate() {
             steps.extend([
                 Commit(by),
+                Forward(by),
                 Move(by),
                 Die(by),
                 Run(Turn { number: 0, by, cause_by: None }),

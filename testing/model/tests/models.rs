@@ -298,6 +298,7 @@ fn early_letters_need_each_of_their_rules() {
         (MoveApart, CAUSE),
         (ShowUnsaved, "nothing that was shown is lost"),
         (CaptureLate, CAUSE),
+        (TakeAnyForwarded, CAUSE),
     ] {
         breaks(flaw, promise, check(Groups { flaw: Some(flaw), ..GROUP }));
     }

@@ -38,6 +38,10 @@ impl Host {
         }
         let id = envelope.to;
         let Some(shard) = self.shards.of(id) else { return Some(envelope) };
+        if shard.may_lack_the_cause_of(&envelope) {
+            // If that turn was kept, its actor sends the letter again. Without a history, clients get whole views.
+            return None;
+        }
         envelope.mail.begin_wait(cx.clock.time());
         if let Mail::EffectDone { effect, .. } = envelope.mail {
             self.effects.note_result(cx, (id, effect));

@@ -17,6 +17,8 @@ pub(crate) struct Shard {
     /// The batch with the `Hold` record for this shard. None of the shard's outputs leaves before
     /// that is committed.
     hold: ChunkNumber,
+    /// The node that has handed it over, with all its turns, committed or not. A recovered shard has none.
+    came_from: Option<NodeId>,
     /// Present while the shard is copied to the target of a move.
     copier: Option<Box<Copier>>,
     /// How many of its moves were called off because its actors had been stopped for too long.
@@ -89,8 +91,8 @@ impl Queue {
 
 impl Shard {
     pub(super) fn new(record: ShardRecord, hold: ChunkNumber) -> Self {
-        let (gate, copier) = (Gate::Open, None);
-        Self { record, gate, hold, copier, overlong_pauses: 0, late_claims: 0 }
+        let (gate, came_from, copier) = (Gate::Open, record.source, None);
+        Self { record, gate, hold, came_from, copier, overlong_pauses: 0, late_claims: 0 }
     }
 
     pub(crate) fn record(&self) -> ShardRecord {
@@ -131,18 +133,40 @@ impl Shard {
         chunk: ChunkNumber,
         outputs: &mut Vec<Outgoing>,
     ) {
-        let ShardRecord { range, generation, .. } = self.record;
-        let stays_in_its_group = |output: &mut Outgoing| {
-            matches!(output, Outgoing::ToActor(id, Mail::Letter { to, letter, .. })
-                if to.is_beside(&letter.from) && range.group_of(*id) == Range::group(*id))
+        let generation = self.record.generation;
+        let is_early = |output: &mut Outgoing| match output {
+            Outgoing::ToActor(to, mail) => self.skips_the_commit(*to, mail),
+            _ => false,
         };
-        for output in outputs.extract_if(.., stays_in_its_group) {
-            let Outgoing::ToActor(to, mail) = output else { unreachable!("it is a letter") };
+        for output in outputs.extract_if(.., is_early) {
+            let Outgoing::ToActor(to, mail) = output else { unreachable!("it is mail") };
             let letter = Envelope { to, via: cx.me.id, generation, mail };
             log.early_letters.push((letter, false));
             cx.wake_now();
         }
         log.hold(cx, chunk.max(self.hold), outputs);
+    }
+
+    /// Whether this mail goes to its actor before the turns that it stems from are committed.
+    fn skips_the_commit(&self, id: ActorId, mail: &Mail) -> bool {
+        match mail {
+            Mail::Letter { to, letter, .. } => {
+                to.is_beside(&letter.from) && self.record.range.group_of(id) == Range::group(id)
+            }
+            Mail::Views(_) => true,
+            Mail::Join { .. }
+            | Mail::Session(..)
+            | Mail::LettersRan { .. }
+            | Mail::LettersWanted { .. }
+            | Mail::EffectDone { .. } => false,
+        }
+    }
+
+    /// Whether the shard may lack the turn that this mail stems from. A move forwards mail that has skipped its
+    /// commit, and that can arrive after the move was given up and its source has died.
+    pub(super) fn may_lack_the_cause_of(&self, envelope: &Envelope) -> bool {
+        let Envelope { to, via, ref mail, .. } = *envelope;
+        via != self.record.owner && Some(via) != self.came_from && self.skips_the_commit(to, mail)
     }
 
     pub(super) fn copier(&self) -> Option<&Copier> {
@@ -295,5 +319,27 @@ impl Shards {
     /// the target of a move would not learn.
     pub(super) fn is_at_home(&self, actor: ActorId) -> bool {
         self.get(actor).is_some_and(|shard| shard.takes_turns() && shard.copier.is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::Generation;
+    use crate::mail::views::Carried;
+
+    #[test]
+    fn a_history_of_views_is_taken_only_from_the_node_that_has_handed_the_shard_over() {
+        let (range, owner, generation) = (Range::ALL, NodeId(1), Generation(3));
+        let history = Carried { shape: 0, chains: Vec::new(), watchers: Vec::new() };
+        let mail = Mail::Views(history.into());
+        let envelope = Envelope { to: ActorId(7), via: NodeId(2), generation, mail };
+        let is_taken = [Some(NodeId(2)), Some(NodeId(3)), None].map(|source| {
+            let record = ShardRecord { range, owner, generation, source };
+            let mut shard = Shard::new(record, ChunkNumber::default());
+            shard.settle();
+            !shard.may_lack_the_cause_of(&envelope)
+        });
+        assert_eq!(is_taken, [true, false, false]);
     }
 }

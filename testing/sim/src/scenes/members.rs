@@ -9,7 +9,7 @@ use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, ensure};
 use crate::game::{Deed, GROUPED, RealTime, address};
-use crate::world::World;
+use crate::world::{Death, World};
 
 const ANCHOR: u32 = GROUPED;
 const MEMBER: u32 = GROUPED + 1;
@@ -84,6 +84,47 @@ fn letters_within_a_group_run_before_the_commit_and_nothing_leaves() {
             world.power_off(1)
         });
     }
+}
+
+/// A move forwards the letter, and is given up. Its source dies, and the letter reaches the same target, which recovers
+/// the group and has yet to see that death. The judge sees to it that it doesn't run, and that the sender's next one does.
+#[test]
+fn a_letter_of_a_lost_turn_does_not_reach_the_recovery_of_its_group() {
+    let recoveries_at_the_target = std::cell::Cell::new(0);
+    tell_with(plan, |world| {
+        let letter = || Deed::Tell(ANCHOR, Deed::Nothing.into());
+        let founder = world.owner(ANCHOR)?;
+        let source = world.ring_after(founder)[1];
+        // The target is no replica of the source, and is the only node without actors.
+        let mut others = world.ring_after(source);
+        let target = others.pop().expect("there are five nodes");
+        world.place(ANCHOR, source)?;
+        (0..).zip(&others).try_for_each(|(actor, &host)| world.place(actor, host))?;
+        let seat = world.sit_at(target, MEMBER)?;
+        world.ask(seat, letter())?;
+        world.run_for(SECOND)?;
+
+        world.network.drops_detoured_logs = true;
+        others.iter().for_each(|&other| world.delay_packets(source, other, 30 * SECOND));
+        world.network.frozen_letters = Some(Vec::new());
+        world.directory.delays_writes_of = Some(target);
+        world.machines[target].watch_lags_until = world.now() + 10 * SECOND;
+        world.machines[source].next_turn_takes = Some(4 * MILLISECOND);
+        world.send_from(seat, letter())?;
+        world.order_move(ANCHOR, target)?;
+        world.until_step("renouncing")?;
+        world.stop(source, Death::Killed)?;
+        world.directory.delays_writes_of = None;
+
+        world.until_step("accepted")?;
+        world.thaw_letters();
+        world.until_step("opened")?;
+        let is_at_the_target = world.owner(ANCHOR)? == target;
+        recoveries_at_the_target.update(|it| it + u32::from(is_at_the_target));
+        let seat = world.sit(MEMBER)?;
+        world.ask(seat, letter())
+    });
+    assert!(recoveries_at_the_target.get() > 0, "no recovery went to the target of the move");
 }
 
 #[test]
