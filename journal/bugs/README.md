@@ -96,6 +96,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A drain waited for ever, though a node that had emptied itself could have taken its replicas](a-drain-waited-beside-an-emptied-node.md)
 - [A drain waited for the hung disk of another node](a-backfill-waited-for-its-own-disk.md)
 - [A drain waited without a word for a target that had lost the directory](unsettled-move.md)
+- [A drained node kept deleted actors' tags in the store](a-drained-node-kept-tags.md)
 - [A draining node reset a login that had just connected](a-closing-entrance-reset-a-login.md)
 - [A few accounts held up every large message on a node](stalled-uploads.md)
 - [A firewall that blocked only the tunnel shut players out](a-blocked-tunnel-shut-players-out.md)
@@ -181,6 +182,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A node that was safe to switch off drained again](a-safe-node-drained-again.md)
 - [A node that was short of CPU time reported a silent player late](a-starved-node-noticed-silence-late.md)
 - [A node that was starting passed for an empty cluster](a-starting-node-passed-for-an-empty-cluster.md)
+- [A node that was suspended answered a query from its old index](a-suspended-node-answered-a-query.md)
 - [A node that would come back was listed as drained](a-node-that-would-come-back-was-listed-as-drained.md)
 - [A node tried only once to save its memory of the directory](memory-saved-only-once.md)
 - [A node whose checkpoints couldn't be uploaded was never called sick](failing-uploads-were-no-sickness.md)
@@ -211,6 +213,9 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A player's message counted as a save or a join](a-player-chose-a-metrics-label.md)
 - [A port that couldn't read its times was admitted](a-port-could-not-read-its-times.md)
 - [A proxy hid a plain client's download](a-proxy-hid-a-plain-clients-download.md)
+- [A query mixed two builds' tags, and called itself complete](a-query-mixed-two-builds-tags.md)
+- [A query showed a real-time actor as it was before its last save](a-query-missed-a-fallback.md)
+- [A query took any number for a cursor, and dropped one of two equal names](a-query-took-bad-input.md)
 - [A real-time actor was rewound for ever by an effect's result](a-slow-result-rewound-for-ever.md)
 - [A rebuilt or restored directory could be an old one](an-old-directory-passed-for-the-newest.md)
 - [A recovery fell to a node that was cut off](a-recovery-fell-to-a-node-that-was-cut-off.md)
@@ -264,6 +269,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A sick node that was needed began and stopped emptying several times a second](a-sick-node-flapped.md)
 - [A silent name server still stopped logins, new nodes and backups](a-silent-name-server-stopped-logins-and-starts.md)
 - [A simulated slow link became 6% slower](a-slow-link-became-slower.md)
+- [A sleeper whose `tags` hung kept its batch from new tags](one-hung-sleeper-kept-others-untagged.md)
 - [A sleeper woke in step with the collector, for ever](a-sleeper-woke-in-step-with-the-collector.md)
 - [A slow client never got the last keys](a-slow-client-never-got-the-last-keys.md)
 - [A slow client was closed because it hardly used its credit](unused-credit-closed-slow-clients.md)
@@ -325,6 +331,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An actor stayed held after it had closed the client that held it](a-hold-outlasted-its-client.md)
 - [An actor stayed held for a plain client that had hung up](a-hold-waited-for-a-client-that-had-hung-up.md)
 - [An actor that had moved away kept its room for mail at the source](a-departed-actor-kept-room-for-mail.md)
+- [An actor that waited for room hid its whole shard from every query](one-actor-hid-its-shard.md)
 - [An actor that was deleted for good was listed again](a-deleted-actor-was-listed-again.md)
 - [An actor that went on took channels for open that were closed as halted](a-halt-left-ghosts.md)
 - [An actor took a client for away because its old node was gone](away-for-an-old-node.md)

@@ -90,7 +90,9 @@ impl Searches {
         let Answer { number, searched, hits, may_lack_some, rest } = answer;
         let Some(search) = self.open.get_mut(&number) else { return };
         search.hits.extend(hits.into_iter().filter(|(id, _)| search.left.get(*id).is_some()));
-        search.may_lack_some |= may_lack_some;
+        let is_alike =
+            cx.view.member(from).is_some_and(|it| cx.me.tags_like(it.identity(), &search.ask.kind));
+        search.may_lack_some |= may_lack_some || !is_alike;
         // A slow owner is asked again. To follow both of its answers would double its work from then on.
         if searched.iter().all(|range| search.left.within(*range).next().is_none()) {
             return;
@@ -190,7 +192,8 @@ fn check(
     } else if !(1..=FOUND_AT_ONCE.1).contains(limit) {
         Err(format!("a query's limit is from 1 to {}", FOUND_AT_ONCE.1))
     } else {
-        let first = from.as_deref().map_or(Ok(ActorId::default()), str::parse);
-        first.map_err(|_| "`from` must be the `next` of an earlier page".into())
+        let read = |text: &str| text.parse().ok().filter(|id: &ActorId| id.to_string() == text);
+        let first = from.as_deref().map_or(Some(ActorId::default()), read);
+        first.ok_or_else(|| "`from` must be the `next` of an earlier page".into())
     }
 }

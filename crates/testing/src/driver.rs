@@ -438,6 +438,7 @@ fn identity(id: NodeId, app: &App) -> Identity {
         versions: decant_core::version::Versions::OWN,
         kinds: app.schema.kinds(),
         created_only_by: app.game.created_only_by(),
+        tag_rules: decant_core::api::tags::rules_of(app.game.taggings()),
         pool: None,
         pools: app.game.pools(),
         cores: config().workers,

@@ -34,9 +34,9 @@ pub(crate) fn tags(game: u32, last: Option<u64>) -> Result<Vec<u8>, String> {
 
 #[derive(Default)]
 pub(crate) struct Queries {
-    /// For each one under way, the last turns that had been seen when it began.
-    seen_before: BTreeMap<Ticket, BTreeMap<Address, TurnId>>,
-    answers: BTreeMap<Ticket, Result<Found, Refusal>>,
+    /// For each one under way, its node's game, and the last turns that had been seen when it began.
+    seen_before: BTreeMap<Ticket, (u32, BTreeMap<Address, TurnId>)>,
+    pub(crate) answers: BTreeMap<Ticket, Result<Found, Refusal>>,
     /// The next page of an earlier one.
     unread: Option<Query>,
 }
@@ -46,10 +46,11 @@ fn number<T: std::str::FromStr<Err: std::fmt::Debug>>(hit: &Hit, name: &str) -> 
 }
 
 impl World {
-    fn begin_query(&mut self, host: Host, query: Query) -> Ticket {
+    pub(crate) fn begin_query(&mut self, host: Host, query: Query) -> Ticket {
         let seen = self.history().last_seen();
         let ticket = self.give(host, Command::Find(query));
-        self.queries.seen_before.insert(ticket, seen);
+        let is_upgraded = self.machines[host].process.as_ref().is_some_and(|it| it.upgraded);
+        self.queries.seen_before.insert(ticket, (1 + u32::from(is_upgraded), seen));
         ticket
     }
 
@@ -94,7 +95,7 @@ impl World {
         &mut self,
         query: &Query,
         found: &Found,
-        mut seen: BTreeMap<Address, TurnId>,
+        (own_game, mut seen): (u32, BTreeMap<Address, TurnId>),
     ) -> Verdict {
         let (key, mut history) = (self.plan.config.fresh_address_key, self.history());
         let id =
@@ -123,6 +124,7 @@ impl World {
                 && history.get(turn).actor == actor
                 && !history.get(turn).ends()
                 && matches(game, turn)
+                && (game == own_game || !found.complete)
                 && hit.tags["lot"] == lots(game, turn.0);
             ensure!(is_right, Queries, "{query:?} has found {hit:?}");
             let before = seen.remove(&actor);
@@ -136,8 +138,7 @@ impl World {
         }
         for (actor, before) in seen.into_iter().filter(|(it, _)| found.complete && is_on_page(it)) {
             let mut since = history.all_from(before);
-            let has_excuse =
-                since.any(|it| history.get(it).ends() || !matches(1, it) || !matches(2, it));
+            let has_excuse = since.any(|it| history.get(it).ends() || !matches(own_game, it));
             ensure!(
                 has_excuse,
                 Queries,

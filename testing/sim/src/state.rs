@@ -316,6 +316,10 @@ impl<R: Root> Instance for Kept<R> {
     }
 
     fn tags(&self) -> Result<Vec<u8>, String> {
+        if let Some(last) = self.root.live.state().last.filter(|_| self.witness.version > 1) {
+            let mut history = self.witness.history();
+            history.hangs |= history.release_hangs_on.contains(&TurnId(last));
+        }
         match self.witness.has_tags {
             true if self.witness.version > 1 && self.witness.history().release_spoils_tags => {
                 Err("there are too many".into())

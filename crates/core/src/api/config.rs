@@ -49,6 +49,9 @@ pub struct Identity {
     /// The kinds that only some messages create, with the names of those.
     #[serde(default)]
     pub created_only_by: BTreeMap<String, Vec<String>>,
+    /// The kinds that have tags, each with its [rules](super::tags::rules_of). A node of version 20 says nothing.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tag_rules: BTreeMap<String, u32>,
     /// The pool that the node is in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pool: Option<String>,
@@ -102,6 +105,11 @@ impl Identity {
     /// Whether this node can read what `owner` saves of the kinds that both have.
     pub fn reads_common_kinds_of(&self, owner: &Self) -> bool {
         owner.kinds.iter().all(|(kind, theirs)| self.kinds.get(kind).is_none_or(|it| it >= theirs))
+    }
+
+    /// Whether both nodes are known to derive the same tags from a state of this kind.
+    pub(crate) fn tags_like(&self, other: &Self, kind: &str) -> bool {
+        self.tag_rules.get(kind).is_some_and(|it| other.tag_rules.get(kind) == Some(it))
     }
 
     /// Whether this node can read whatever `owner` saves, except kinds that it has dropped on purpose.
@@ -183,6 +191,7 @@ impl Identity {
             versions: Versions::OWN,
             kinds: BTreeMap::new(),
             created_only_by: BTreeMap::new(),
+            tag_rules: BTreeMap::new(),
             pool: None,
             pools: BTreeMap::new(),
             cores: 2,

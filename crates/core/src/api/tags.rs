@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Write};
 
 use decant_data::data;
 use decant_wire::{Code, Failure, Message, message};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::operator::{Refusal, Reply};
 use super::tuning::tags::{FOUND_AT_ONCE, MAX_TAG_BYTES, MAX_TAGS, MAX_TAGS_BYTES};
@@ -18,6 +19,19 @@ pub struct Tagging {
     pub names: &'static [&'static str],
     /// The versions of its state and of its tags. Stored tags count only if these and the names are the same.
     pub versions: [u32; 2],
+}
+
+impl Tagging {
+    /// A hash of its versions and names. It is never 0.
+    pub(crate) fn rules(&self) -> u32 {
+        let Self { names, versions: [state, tags], .. } = self;
+        (xxh3_64(format!("{state} {tags} {}", names.join(" ")).as_bytes()) as u32).max(1)
+    }
+}
+
+/// For each kind, a number that two builds share only if they derive the same tags.
+pub fn rules_of(taggings: impl IntoIterator<Item = Tagging>) -> BTreeMap<String, u32> {
+    taggings.into_iter().map(|it| (it.kind.into(), it.rules())).collect()
 }
 
 /// Takes an actor's tags. It may have 128, each value 255 bytes, and all values together 4 KiB.
@@ -130,8 +144,8 @@ pub struct Found {
     pub actors: Vec<Hit>,
     /// Where the next page begins, if this one is full.
     pub next: Option<String>,
-    /// If not, some actors may be missing: a node gave no answer in 10 s, a release has yet to tag all sleepers
-    /// anew, or some actor's state can't be read.
+    /// If not, some actors may be missing: a node gave no answer in 10 s, a release that changes the tags has yet
+    /// to reach all nodes and sleepers, or some actor's state can't be read.
     pub complete: bool,
 }
 

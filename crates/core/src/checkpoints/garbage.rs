@@ -1,6 +1,6 @@
 //! Keeps the collector from deleting the objects that a recovery of this node may need.
 
-use super::Checkpoints;
+use super::{Checkpoints, Step, UnderWay};
 use crate::context::Context;
 use crate::ids::Index;
 use crate::log::Log;
@@ -14,18 +14,35 @@ impl Checkpoints {
 
     /// Forgets the retired objects that no recovery of this node could need any more. The pointers that a
     /// move has sent are safe only once its target has them, so that waits until all shards `are_idle`.
-    pub(crate) fn forget_retired(&mut self, cx: &Context, log: &Log, are_idle: bool) {
+    pub(crate) fn forget_retired(&mut self, cx: &mut Context, log: &Log, are_idle: bool) {
         let Some(me) = cx.view.member(cx.me.id) else { return };
         if are_idle {
             // A drained node has no log to be recovered from, and no checkpoint would free them.
             let is_closed = !log.is_open() && me.record.segments.is_empty();
+            if is_closed {
+                self.drop_index(cx, log);
+            }
             let start = if is_closed { log.open_batch().next() } else { log.start() };
             self.references.forget_before(start, cx.now.instant);
         }
     }
 
+    /// A closed log's index has the tags of actors that may be deleted elsewhere. So has a checkpoint whose cut
+    /// that log has not committed. If the log opens again, its first index is whole.
+    fn drop_index(&mut self, cx: &mut Context, log: &Log) {
+        let stuck = self.under_way.take_if(|it| matches!(it.step, Step::Uploading(..)));
+        if let Some(UnderWay { step: Step::Uploading(upload, _), objects, .. }) = stuck {
+            upload.stop(cx);
+            self.index.extend(objects);
+        }
+        if self.under_way.is_none() {
+            let index = std::mem::take(&mut self.index);
+            self.retire(log, index.into_iter().map(|(object, _)| object));
+        }
+    }
+
     /// Forgets no more objects until the collector's round has asked for them.
-    pub(crate) fn pin(&mut self, cx: &Context, log: &Log, are_idle: bool, round: u64) {
+    pub(crate) fn pin(&mut self, cx: &mut Context, log: &Log, are_idle: bool, round: u64) {
         // The pin of a round that was dropped would otherwise keep garbage from this one.
         self.references.end_other_pin(round);
         self.forget_retired(cx, log, are_idle);

@@ -42,12 +42,30 @@ pub(crate) struct Catalog {
     classes: Classes,
 }
 
-/// The classes of the rows, each with how many rows have it. That of an awake actor has none.
+/// The classes of the rows, each with how many rows have it.
 #[derive(Debug, Clone, Default)]
-struct Classes(Vec<(Option<Class>, usize)>);
+struct Classes(Vec<(RowClass, usize)>);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum RowClass {
+    Asleep(Class),
+    /// It has only the kind.
+    Awake(Class),
+}
+
+impl RowClass {
+    fn any(self) -> Class {
+        let (Self::Asleep(class) | Self::Awake(class)) = self;
+        class
+    }
+
+    fn if_asleep(self) -> Option<Class> {
+        if let Self::Asleep(class) = self { Some(class) } else { None }
+    }
+}
 
 impl Classes {
-    fn add(&mut self, class: Option<Class>) -> u16 {
+    fn add(&mut self, class: RowClass) -> u16 {
         let known = self.0.iter().position(|it| it.0 == class);
         let place = known.or_else(|| self.0.iter().position(|it| it.1 == 0)).unwrap_or_else(|| {
             self.0.push((class, 0));
@@ -57,7 +75,7 @@ impl Classes {
         place.try_into().expect("no game has so many kinds")
     }
 
-    fn of(&self, row: &Row) -> Option<Class> {
+    fn of(&self, row: &Row) -> RowClass {
         self.0[usize::from(row.class)].0
     }
 
@@ -100,11 +118,11 @@ impl Catalog {
 
     /// Each actor in `range`, with its class unless it is awake.
     pub(crate) fn classes(&self, range: Range) -> impl Iterator<Item = (ActorId, Option<Class>)> {
-        self.rows(range).map(|row| (row.actor, self.classes.of(row)))
+        self.rows(range).map(|row| (row.actor, self.classes.of(row).if_asleep()))
     }
 
     pub(crate) fn sleeping_classes(&self) -> impl Iterator<Item = Class> {
-        self.classes.0.iter().filter_map(|(class, rows)| class.filter(|_| *rows > 0))
+        self.classes.0.iter().filter_map(|(class, rows)| class.if_asleep().filter(|_| *rows > 0))
     }
 
     pub(crate) fn count(&self, range: Range) -> usize {
@@ -145,7 +163,11 @@ impl Catalog {
             Some(label) => _ = self.tags.insert(actor.0, label.tags.clone()),
             None => _ = self.tags.remove(&actor.0),
         }
-        let class = (wake != Wake::Now).then(|| label.map(|it| it.class).unwrap_or_default());
+        let class = place.label.get().map(|it| it.class).unwrap_or_default();
+        let class = match wake {
+            Wake::Now => RowClass::Awake(class.without_rules()),
+            _ => RowClass::Asleep(class),
+        };
         let row = Row { actor, object, offset, len, class: self.classes.add(class) };
         match old {
             Some(old) => self.classes.subtract(&std::mem::replace(old, row)),
@@ -157,7 +179,8 @@ impl Catalog {
     pub(crate) fn void_label(&mut self, actor: ActorId) {
         if let Some(row) = row_mut(&mut self.pages, actor) {
             self.classes.subtract(row);
-            row.class = self.classes.add(None);
+            row.class =
+                self.classes.add(RowClass::Awake(self.classes.of(row).any().without_rules()));
             self.tags.remove(&actor.0);
         }
     }
@@ -222,10 +245,11 @@ impl Catalog {
         let wake = if row.object & AWAKE != 0 { Wake::Now } else { asleep() };
         let more = self.more.get(&actor).cloned().unwrap_or_default();
         // The label was read or made under a version that has it.
-        let label = self.classes.of(row).filter(|it| *it != Class::default()).map(|class| {
-            let tags = self.tags.get(&actor.0).cloned().unwrap_or_default();
-            Since::new(Version::NEWEST, Label { class, tags })
-        });
+        let label =
+            Some(self.classes.of(row).any()).filter(|it| *it != Class::default()).map(|class| {
+                let tags = self.tags.get(&actor.0).cloned().unwrap_or_default();
+                Since::new(Version::NEWEST, Label { class, tags })
+            });
         Place { first: self.objects.extent(row), more, wake, label: label.unwrap_or_default() }
     }
 }
@@ -288,7 +312,7 @@ mod tests {
         let label = Label { class, tags: vec![random.u8(..); random.usize(..2)].into() };
         let label = Since::new(Version(random.u32(19..=20)), label);
         match random.u8(..3) {
-            0 => Place { first, more, wake: Wake::Now, label: Since::default() },
+            0 => Place { first, more, wake: Wake::Now, label: Label::of_awake(label.get()) },
             1 => Place { first, more: Vec::new(), wake: Wake::Later(Default::default()), label },
             _ => Place { first, more: Vec::new(), wake: Wake::Never, label },
         }

@@ -45,6 +45,11 @@ impl Host {
                 return self.writes.fallbacks.push_front((visit, entry));
             }
             self.write_at_once(log, id, entry);
+            let is_whole = self.writes.fallbacks.front().is_none_or(|(next, _)| *next != visit);
+            let label = self.actors.get(id).and_then(|it| it.unsaved.as_ref()?.label.as_ref());
+            if is_whole && label.is_some() {
+                self.storage.index.set(id, label);
+            }
         }
     }
 }

@@ -1,14 +1,14 @@
 //! Answers [queries](crate::searches) from the host's index.
 //!
-//! It speaks only for shards that it runs under a lease, and its answer waits until the log has committed the
-//! index's last change. So an answer has every turn that was acknowledged before, and none that may be lost.
+//! It speaks only for shards that it runs, and its answer waits until the log has committed a later batch. That
+//! proves that it still owned them. So an answer has every turn that was acknowledged before, and none that may be lost.
 
 use std::collections::BTreeMap;
 
 use super::persistence::index::{Term, term_of};
 use super::{Host, Journal};
 use crate::api::tags::{Hit, Tagging};
-use crate::api::tuning::tags::FIND_EFFORT;
+use crate::api::tuning::tags::{FIND_EFFORT, FIRST_VISITS_WITHIN};
 use crate::context::Context;
 use crate::ids::{self, ActorId, NodeId, Range};
 use crate::log::ChunkNumber;
@@ -64,7 +64,7 @@ impl Host {
     pub(crate) fn find(
         &mut self,
         cx: &mut Context,
-        log: &Journal,
+        log: &mut Journal,
         (from, gate): (NodeId, Gate<20>),
         ask: &Ask,
     ) {
@@ -74,7 +74,9 @@ impl Host {
         let index = &self.storage.index;
         let mut wanted = index.taggings.of(&ask.kind).and_then(|it| Wanted::new(it, ask));
         let mut answer = Box::new(Answer { number: ask.number, ..Answer::default() });
-        let mut chunk = index.changed_in;
+        // An asker of version 20 doesn't compare the rules itself.
+        let is_unlike =
+            cx.view.member(from).is_some_and(|it| !cx.me.tags_like(it.identity(), &ask.kind));
         for &asked in &ask.ranges {
             // The asker may lack the directory.
             let others = cx.routes.within(asked).filter(|it| it.owner != cx.me.id);
@@ -88,13 +90,15 @@ impl Host {
                 // An actor that has just come will soon have had its visit, unless its image can't be read.
                 let is_stuck =
                     |id| self.actors.stopped(id).is_some() || self.storage.fetches_in_vain(id);
-                if !index.in_doubt(range).all(is_stuck) {
+                let is_awaited = |it: &Wanted| !index.in_doubt(it.class, range).all(is_stuck);
+                if !cx.is_past(shard.came_at + FIRST_VISITS_WITHIN)
+                    && wanted.as_ref().is_some_and(is_awaited)
+                {
                     continue;
                 }
-                chunk = chunk.max(shard.hold());
                 let rest = wanted.as_mut().and_then(|it| self.search(it, range, &mut answer));
                 answer.may_lack_some |=
-                    wanted.as_ref().is_none_or(|it| self.may_lack(it.class, range));
+                    is_unlike || wanted.as_ref().is_none_or(|it| self.may_lack(it.class, range));
                 answer.searched.extend(rest.map_or(Some(range), |rest| {
                     range.around(rest).first().copied().filter(|it| *it != rest)
                 }));
@@ -102,8 +106,11 @@ impl Host {
             }
         }
         if !answer.searched.is_empty() {
-            self.finds.push((chunk, from, Traffic::Search(gate, SearchMessage::Answer(answer))));
-            self.answer_finds(cx, log);
+            self.finds.push((
+                log.next_batch(),
+                from,
+                Traffic::Search(gate, SearchMessage::Answer(answer)),
+            ));
         }
     }
 
@@ -148,7 +155,7 @@ impl Host {
     fn may_lack(&self, class: Class, range: Range) -> bool {
         let (index, mut sleeping) =
             (&self.storage.index, self.storage.catalog().sleeping_classes());
-        index.in_doubt(range).next().is_some()
+        index.in_doubt(class, range).next().is_some()
             || index.untagged(class, range).next().is_some()
             || sleeping.any(|it| it.may_be_of_kind(class) && index.taggings.is_outdated(it))
     }

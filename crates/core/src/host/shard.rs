@@ -10,6 +10,7 @@ use crate::ids::{ActorId, NodeId, Range};
 use crate::log::{ChunkNumber, Copier};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::Traffic;
+use crate::time::Instant;
 
 pub(crate) struct Shard {
     record: ShardRecord,
@@ -19,6 +20,8 @@ pub(crate) struct Shard {
     hold: ChunkNumber,
     /// The node that has handed it over, with all its turns, committed or not. A recovered shard has none.
     came_from: Option<NodeId>,
+    /// When the last of its actors came to this node.
+    pub(super) came_at: Instant,
     /// Present while the shard is copied to the target of a move.
     copier: Option<Box<Copier>>,
     /// How many of its moves were called off because its actors had been stopped for too long.
@@ -90,9 +93,9 @@ impl Queue {
 }
 
 impl Shard {
-    pub(super) fn new(record: ShardRecord, hold: ChunkNumber) -> Self {
+    pub(super) fn new(record: ShardRecord, hold: ChunkNumber, came_at: Instant) -> Self {
         let (gate, came_from, copier) = (Gate::Open, record.source, None);
-        Self { record, gate, hold, came_from, copier, overlong_pauses: 0, late_claims: 0 }
+        Self { record, gate, hold, came_from, came_at, copier, overlong_pauses: 0, late_claims: 0 }
     }
 
     pub(crate) fn record(&self) -> ShardRecord {
@@ -336,7 +339,7 @@ mod tests {
         let envelope = Envelope { to: ActorId(7), via: NodeId(2), generation, mail };
         let is_taken = [Some(NodeId(2)), Some(NodeId(3)), None].map(|source| {
             let record = ShardRecord { range, owner, generation, source };
-            let mut shard = Shard::new(record, ChunkNumber::default());
+            let mut shard = Shard::new(record, ChunkNumber::default(), Instant(0));
             shard.settle();
             !shard.may_lack_the_cause_of(&envelope)
         });

@@ -368,7 +368,7 @@ impl Host {
             slot.snapshot_job = SnapshotJob::Failed;
         }
         self.take_summary(cx, (id, job), None);
-        self.storage.labelling.end_reading(job);
+        self.storage.labelling.give_up(job);
         self.give_up(job);
     }
 

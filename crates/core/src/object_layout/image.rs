@@ -260,8 +260,11 @@ impl Image {
 
     /// All of it, for a node that should have it in memory as this one does.
     pub(crate) fn parcel(&mut self, actor: ActorId) -> Parcel {
-        let (wake, label) = (Wake::Now, Default::default());
-        let place = self.stored.as_ref().map(|it| Place { wake, label, ..it.place.clone() });
+        let place = self.stored.as_ref().map(|Stored { place, .. }| Place {
+            wake: Wake::Now,
+            label: super::Label::of_awake(place.label.get()),
+            ..place.clone()
+        });
         let (first, entries) = self.entries_cut_at(self.stored.as_ref().map_or(!0, |it| it.len));
         let image = self.snapshot.as_ref().map(|snapshot| snapshot.encode(first));
         Parcel { actor, place, image, entries }

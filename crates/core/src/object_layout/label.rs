@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::tags::Tagging;
 use crate::ids::BuildId;
+use crate::version::{Since, Version};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Label {
@@ -19,7 +20,7 @@ pub(crate) struct Label {
 }
 
 /// An actor's kind, and by which rules its tags were derived. The default is that of an actor without a label.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Class {
     /// A hash of the kind.
     #[serde(with = "postcard::fixint::le")]
@@ -38,6 +39,11 @@ impl Class {
         Self { kind: hash(kind), rules: 0 }
     }
 
+    /// What it says of the kind alone.
+    pub(crate) fn without_rules(self) -> Self {
+        Self { rules: 0, ..self }
+    }
+
     pub(crate) fn may_be_of_kind(self, other: Self) -> bool {
         self.kind == 0 || self.kind == other.kind
     }
@@ -48,6 +54,12 @@ impl Class {
 }
 
 impl Label {
+    /// What stays true of it through any turn, which is its kind.
+    pub(crate) fn of_awake(label: Option<&Self>) -> Since<20, Self> {
+        let kind = label.map(|it| Self { class: it.class.without_rules(), tags: Bytes::new() });
+        kind.map(|it| Since::new(Version::NEWEST, it)).unwrap_or_default()
+    }
+
     /// The key, and then each tag, with the place of its name.
     pub(crate) fn parts(&self) -> impl Iterator<Item = (u8, &[u8])> {
         let mut rest = &self.tags[..];
@@ -70,15 +82,8 @@ pub(crate) struct Taggings {
 impl Taggings {
     pub(crate) fn new(all: Vec<Tagging>, build: BuildId) -> Self {
         let with_class =
-            all.into_iter().map(|it @ Tagging { kind, names, versions: [state, tags] }| {
-                let rules = hash(&format!("{state} {tags} {}", names.join(" ")));
-                (it, Class { rules, ..Class::of(kind) })
-            });
+            all.into_iter().map(|it| (it, Class { rules: it.rules(), ..Class::of(it.kind) }));
         Self { all: with_class.collect(), build: hash(&build.to_string()) }
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.all.is_empty()
     }
 
     pub(crate) fn of(&self, kind: &str) -> Option<(Tagging, Class)> {

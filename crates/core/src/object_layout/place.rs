@@ -74,7 +74,7 @@ pub(crate) struct Place {
     /// Later entries. An actor that sleeps has none.
     pub(crate) more: Vec<Extent>,
     pub(crate) wake: Wake,
-    /// A sleeper's label. That of an awake actor would soon be outdated.
+    /// An awake actor's has only its kind, since its tags would soon be outdated.
     pub(crate) label: Since<20, Label>,
 }
 

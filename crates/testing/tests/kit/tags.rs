@@ -180,6 +180,7 @@ fn a_handler_gets_its_answer_or_the_reason_why_its_query_is_bad() -> Result<(), 
         (all().limit(0), "from 1 to 500"),
         (all().limit(501), "from 1 to 500"),
         (all().from(Some("here".into())), "an earlier page"),
+        (all().from(Some("100".into())), "an earlier page"),
         (Query::of("lobby"), "no kind with tags"),
     ] {
         let why = world.ask(&ann, Browse(query))?.unwrap_err();

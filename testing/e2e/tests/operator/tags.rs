@@ -76,6 +76,8 @@ fn the_index_follows_an_import_a_reset_a_drain_a_crash_and_a_restore() -> Result
     ensure!(second["actors"][0].is_object() && first["actors"] != second["actors"], "{second}");
     ensure!(find(shop, "find/ledger", json!({ "tags": {}, "form": "0" }))?.0 == 400);
     ensure!(find(shop, "find/ledger", json!({ "tags": {}, "limit": 501 }))?.0 == 400);
+    let twice = r#"{"tags": {"accounts": ["1"], "accounts": ["2"]}}"#;
+    ensure!(post_to(&cluster, shop, "find/ledger", "", twice)?.0 == 400);
     for (patterns, backend) in [("*", false), ("ledger/1", true), ("ledger/*!:", true)] {
         for path in ["find/ledger", "call/ledger/1/decant.find"] {
             let refusal = find(&cluster.token("eve", &[patterns], backend), path, query.clone())?;

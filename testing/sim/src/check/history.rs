@@ -153,6 +153,8 @@ pub(crate) struct History {
     pub(crate) absences_spoil: bool,
     /// In a story, whether the newer game fails to derive any tags.
     pub(crate) release_spoils_tags: bool,
+    /// In a story, the turns after which it never finishes deriving them.
+    pub(crate) release_hangs_on: BTreeSet<TurnId>,
     /// Whether all that could run by itself has had the time to.
     pub(crate) is_at_rest: bool,
     /// The actors at which the operator has had parked inputs retried.

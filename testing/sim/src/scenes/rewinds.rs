@@ -48,7 +48,7 @@ impl World {
     }
 
     /// Asks, and runs until the answer has come, which the next save is yet to cover.
-    fn be_shown(&mut self, seat: Seat, deed: Deed) -> Verdict {
+    pub(super) fn be_shown(&mut self, seat: Seat, deed: Deed) -> Verdict {
         let before = self.answers(seat);
         self.send_from(seat, deed)?;
         self.until("the answer", |world| world.answers(seat) > before)?;

@@ -196,6 +196,9 @@ impl World {
                 .collect(),
             versions,
             created_only_by: Default::default(),
+            tag_rules: decant_core::api::tags::rules_of(
+                crate::queries::taggings(version).into_iter().filter(|_| self.plan.has_tags),
+            ),
             pool: self.plan.pools.of_machine(host).map(Into::into),
             pools: (self.plan.pools.of_games[usize::from(upgraded)].iter())
                 .map(|&(kind, pool)| (kind.into(), pool.into()))

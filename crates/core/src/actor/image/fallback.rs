@@ -56,7 +56,7 @@ impl Actor {
             return Ok(());
         };
         let state = state.map(|it| Arc::new(Whole(it)) as Arc<dyn Frozen>);
-        self.take_up_unsaved(runner, UnsavedTurns { entries: entries.into(), state })?;
+        self.take_up_unsaved(runner, UnsavedTurns { entries: entries.into(), state, label: None })?;
         self.save_unsaved(runner, report)?;
         self.unsaved = None;
         Ok(())

@@ -57,9 +57,14 @@ impl Actor {
         !self.state.tags.is_reported && setup.taggings.of(self.address().kind()).is_some()
     }
 
-    /// Its label, if that may have changed and no turn is unsaved.
+    /// Whether its label is unknown until a visit that may write to the log.
+    pub(crate) fn owes_label(&self) -> bool {
+        !self.fallback.is_empty()
+    }
+
+    /// Its label, if that may have changed and no turn is unsaved. That of unsaved turns is kept with them.
     pub(in crate::actor) fn take_label(&mut self, runner: &mut GameRunner) -> Option<Labelled> {
-        if self.state.tags.is_reported || self.unsaved.as_ref().is_some_and(|it| it.has_turns()) {
+        if self.state.tags.is_reported {
             return None;
         }
         let (setup, exists) = (runner.setup, !self.is_tombstone());
@@ -67,13 +72,18 @@ impl Actor {
         if is_wanted {
             self.state.load_for_tags(runner, &self.runtime.address);
         }
-        self.state.tags.is_reported = true;
         let derived = self.state.tags.derived.as_ref().filter(|_| is_wanted);
         let why = derived.and_then(|it| it.as_ref().err()).filter(|_| self.halt().is_none());
         let warning =
             why.map(|why| Warning::Untagged { actor: self.address().clone(), why: why.clone() });
         let tags = derived.map(|it| it.as_deref().map_err(drop));
-        Some((setup.taggings.label(self.address(), tags), warning.map(Box::new)))
+        let label = setup.taggings.label(self.address(), tags);
+        if let Some(unsaved) = self.unsaved.as_mut().filter(|it| it.has_turns()) {
+            unsaved.note_label(label);
+            return None;
+        }
+        self.state.tags.is_reported = true;
+        Some((label, warning.map(Box::new)))
     }
 }
 
@@ -86,6 +96,7 @@ pub(crate) fn label_of(
     let runner = &mut GameRunner::new(setup, worker);
     let mut copy = Actor::restore(runner, image)?;
     runner.life = Some(copy.life());
+    runner.worker.note_life(copy.life());
     let labelled = copy.take_label(runner).expect("a copy has reported nothing");
     copy.state.unload();
     copy.state.drop_unloaded(runner, &copy.runtime.address);

@@ -28,6 +28,7 @@ use crate::api::game::Frozen;
 use crate::encoding::encode_into;
 use crate::ids::SessionId;
 use crate::mail::{Dispatch, News, Outgoing};
+use crate::object_layout::Label;
 use crate::time::WallTime;
 
 /// What an actor that runs ahead has done since its last save.
@@ -53,6 +54,8 @@ pub(crate) struct UnsavedTurns {
     pub(in crate::actor) entries: Vec<u8>,
     /// The state that they had left at the end of the last visit, if they ran handlers.
     pub(in crate::actor) state: Option<Arc<dyn Frozen>>,
+    /// The label that they had left, if the host may have another.
+    pub(crate) label: Option<Label>,
 }
 
 impl UnsavedTurns {
@@ -64,6 +67,10 @@ impl UnsavedTurns {
 impl Unsaved {
     pub(in crate::actor) fn save_state_at(&mut self, time: WallTime) {
         (self.has_changes, self.save_at) = (true, Some(time));
+    }
+
+    pub(in crate::actor) fn note_label(&mut self, label: Label) {
+        self.turns.label = Some(label);
     }
 
     pub(in crate::actor) fn has_turns(&self) -> bool {
@@ -90,11 +97,12 @@ impl Actor {
         // The event loop must not be the one to drop a state.
         copy.iter_mut().flat_map(|it| it.state.take()).for_each(|old| self.state.retire(old));
         let Some(Unsaved { turns, .. }) = self.unsaved.as_deref() else { return *copy = None };
-        let UnsavedTurns { entries, state } = copy.get_or_insert_default();
+        let UnsavedTurns { entries, state, label } = copy.get_or_insert_default();
         // They only grow, until a save ends a visit with none.
         entries.truncate(turns.entries.len());
         entries.extend_from_slice(&turns.entries[entries.len()..]);
         state.clone_from(&turns.state);
+        label.clone_from(&turns.label);
     }
 
     pub(in crate::actor) fn has_unsaved_changes(&self) -> bool {
@@ -161,6 +169,7 @@ impl Actor {
             None => report.entries.extend_from_slice(&unsaved.turns.entries),
         }
         unsaved.turns.entries.clear();
+        unsaved.turns.label = None;
         (unsaved.save_at, unsaved.turns.state, unsaved.input_bytes) = (None, None, 0);
         let owed = std::mem::take(&mut unsaved.owed);
         if std::mem::take(&mut unsaved.has_changes) {

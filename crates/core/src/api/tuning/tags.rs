@@ -14,7 +14,9 @@ pub const MAX_TAGS_BYTES: usize = 4096;
 pub const FOUND_AT_ONCE: (u32, u32) = (100, 500);
 /// A query waits this long for shards that don't answer, which outlasts a recovery.
 pub const FIND_PATIENCE: Duration = secs(10);
-/// It asks for them again after the first time, which outlasts most pauses of a move, and then ever more rarely.
+/// For this long after a shard has come, it waits for the tags of its awake actors. Then it goes on without those.
+pub(crate) const FIRST_VISITS_WITHIN: Duration = secs(5);
+/// It asks for shards again after the first time, which outlasts most pauses of a move, and then ever more rarely.
 pub(crate) const FIND_AGAIN: (Duration, Duration) = (ms(10), ms(320));
 /// A query asks this many nodes at first, and so many times more in each further round.
 pub(crate) const FIND_WIDTH: usize = 8;

@@ -10,7 +10,7 @@ use crate::host::actors::{Actors, Slot, Stay};
 use crate::host::parts::Parts;
 use crate::host::reports::HostReport;
 use crate::ids::{ActorId, Range};
-use crate::object_layout::{Item, Place};
+use crate::object_layout::{Item, Label, Place};
 use crate::version::Version;
 
 #[derive(Default)]
@@ -59,6 +59,8 @@ impl Checkpoints {
         if let Stay::Asleep(wake) = slot.stay {
             // Its label is its row's, which was written under a version that has it.
             (item.wake, item.label) = (wake, slot.label_for(Version::NEWEST));
+        } else {
+            item.label = Label::of_awake(slot.label.as_ref());
         }
         items.push(item);
     }

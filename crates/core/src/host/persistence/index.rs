@@ -11,7 +11,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::api::tuning::tags::{INDEXED_BYTES, STEPS_OF_A_LEAP};
 use crate::context::{Budget, Context};
 use crate::ids::{ActorId, Range};
-use crate::log::ChunkNumber;
 use crate::object_layout::{Class, Label, Taggings};
 
 /// A hash of a class, or of one of its tags.
@@ -27,11 +26,10 @@ pub(in crate::host) struct Index {
     postings: BTreeSet<Posting>,
     /// The labels of shards that have left. Their postings are yet to be removed, which takes long.
     dropped: Vec<(ActorId, Label)>,
-    /// The awake actors that may have another label than this knows, until their next visit ends.
-    in_doubt: BTreeSet<ActorId>,
+    /// The actors that may have another label than this knows, until a visit reports one. They are listed by their
+    /// kinds, and under the default class if even that is unknown.
+    in_doubt: BTreeMap<Class, BTreeSet<ActorId>>,
     tag_bytes: u64,
-    /// It shows only committed turns once this chunk is committed.
-    pub(in crate::host) changed_in: ChunkNumber,
 }
 
 pub(in crate::host) fn term_of(class: Class, (name, value): (u8, &[u8])) -> Term {
@@ -53,8 +51,8 @@ fn id_of((_, [high, low]): &Posting) -> ActorId {
 
 impl Index {
     pub(super) fn new(taggings: Taggings) -> Self {
-        let (labels, postings, dropped, in_doubt, tag_bytes, changed_in) = Default::default();
-        Self { taggings, labels, postings, dropped, in_doubt, tag_bytes, changed_in }
+        let (labels, postings, dropped, in_doubt, tag_bytes) = Default::default();
+        Self { taggings, labels, postings, dropped, in_doubt, tag_bytes }
     }
 
     /// What it counts for in the node's budget.
@@ -67,8 +65,8 @@ impl Index {
         self.labels.get(&id)
     }
 
-    /// Gives an actor the label that it has once this chunk is committed.
-    pub(in crate::host) fn set(&mut self, id: ActorId, label: Option<&Label>, chunk: ChunkNumber) {
+    /// Gives an actor the label that it has by the log's last entries.
+    pub(in crate::host) fn set(&mut self, id: ActorId, label: Option<&Label>) {
         let has_failed = |it: &Label| it.class == self.taggings.failed(it.class);
         let label = label
             .filter(|it| self.taggings.is_own(it.class) && (!it.tags.is_empty() || has_failed(it)));
@@ -84,7 +82,6 @@ impl Index {
         self.postings.extend(new.map(|term| (term, halves(id))));
         self.tag_bytes += label.map_or(0, |it| it.tags.len() as u64);
         old.into_iter().for_each(|old| self.unpost(id, &old));
-        self.changed_in = self.changed_in.max(chunk);
     }
 
     /// Removes the postings of a label that the actor has had, unless it still has the same.
@@ -96,12 +93,10 @@ impl Index {
         self.tag_bytes -= old.tags.len() as u64;
     }
 
-    pub(super) fn remove(&mut self, range: Range, chunk: ChunkNumber) {
-        let before = self.dropped.len();
+    pub(super) fn remove(&mut self, range: Range) {
         self.dropped.extend(self.labels.extract_if(range.ids(), |_, _| true));
-        self.in_doubt.extract_if(range.ids(), |_| true).for_each(drop);
-        if self.dropped.len() > before {
-            self.changed_in = chunk;
+        for ids in self.in_doubt.values_mut() {
+            ids.extract_if(range.ids(), |_| true).for_each(drop);
         }
     }
 
@@ -116,16 +111,27 @@ impl Index {
         }
     }
 
-    pub(in crate::host) fn doubt(&mut self, id: ActorId) {
-        self.in_doubt.extend((!self.taggings.is_empty()).then_some(id));
+    /// The `label` says of which kind the actor is.
+    pub(in crate::host) fn doubt(&mut self, id: ActorId, label: Option<&Label>) {
+        self.end_doubt(id);
+        let kind = label.map(|it| it.class.without_rules()).unwrap_or_default();
+        if self.taggings.classes().any(|it| kind.may_be_of_kind(it)) {
+            self.in_doubt.entry(kind).or_default().insert(id);
+        }
     }
 
     pub(in crate::host) fn end_doubt(&mut self, id: ActorId) {
-        self.in_doubt.remove(&id);
+        self.in_doubt.retain(|_, ids| !(ids.remove(&id) && ids.is_empty()));
     }
 
-    pub(in crate::host) fn in_doubt(&self, range: Range) -> impl Iterator<Item = ActorId> {
-        self.in_doubt.range(range.ids()).copied()
+    /// The actors in `range` that are in doubt, and may be of this class's kind.
+    pub(in crate::host) fn in_doubt(
+        &self,
+        class: Class,
+        range: Range,
+    ) -> impl Iterator<Item = ActorId> {
+        let kinds = self.in_doubt.iter().filter(move |(kind, _)| kind.may_be_of_kind(class));
+        kinds.flat_map(move |(_, ids)| ids.range(range.ids()).copied())
     }
 
     /// The actors in `range` that may have this term.

@@ -51,8 +51,15 @@ impl Labelling {
         }
     }
 
-    /// Returns whether this job was awaited. One that hangs leaves its sleepers to the next walk.
-    pub(in crate::host) fn end_reading(&mut self, job: JobId) -> bool {
+    /// Takes the walk back to the sleepers of a job that hangs. The one that it hangs on is in quarantine then.
+    pub(in crate::host) fn give_up(&mut self, job: JobId) {
+        if self.end_reading(job) {
+            self.left = self.batch.keys().next().map(|&first| Range { first, ..Range::ALL });
+        }
+    }
+
+    /// Returns whether this job was awaited.
+    fn end_reading(&mut self, job: JobId) -> bool {
         let is_awaited = matches!(self.step, Step::Reading(it) if it == job);
         if is_awaited {
             self.step = Step::Idle;

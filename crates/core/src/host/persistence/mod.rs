@@ -120,14 +120,16 @@ impl Storage {
             if slot.is_in_catalog && slot.label.as_ref().is_none_or(|it| it.class != label.class) {
                 self.catalog.void_label(id);
             }
-            self.index.set(id, Some(&label), slot.last_batch);
+            self.index.set(id, Some(&label));
             warning
                 .filter(|_| slot.label.as_ref() != Some(&label))
                 .into_iter()
                 .for_each(|it| cx.warn(*it));
             slot.label = Some(label);
         }
-        if slot.followed.is_empty() {
+        if slot.actor.as_ref().is_some_and(|it| it.owes_label()) {
+            self.index.doubt(id, slot.label.as_ref());
+        } else if slot.followed.is_empty() {
             self.index.end_doubt(id);
         }
     }
@@ -143,10 +145,10 @@ impl Storage {
             cx.clock.witness(sleep.time);
         }
         actors.agenda.note_row(id, place.wake);
-        let chunk = log.append(&Record::Stored(id, place.clone()));
-        self.index.set(id, place.label.get(), chunk);
+        log.append(&Record::Stored(id, place.clone()));
+        self.index.set(id, place.label.get());
         if place.wake == Wake::Now {
-            self.index.doubt(id)
+            self.index.doubt(id, place.label.get())
         } else {
             self.index.end_doubt(id)
         }
@@ -157,6 +159,7 @@ impl Storage {
     pub(super) fn remove_rows(&mut self, parts: &mut Parts, range: Range, record: &Record) {
         self.catalog.remove(range);
         parts.actors.agenda.forget(range);
-        self.index.remove(range, parts.log.append(record));
+        self.index.remove(range);
+        parts.log.append(record);
     }
 }
