@@ -304,6 +304,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A token that the door had refused ended the session in the next drain](refused-token-ended-the-session.md)
 - [A token whose `exp` had a fraction was refused](an-expiry-with-a-fraction.md)
 - [A token's claims reached an actor that it didn't cover](claims-reached-an-actor-beyond-their-token.md)
+- [A trade of the manual paid one side, and stranded the other's goods](a-trade-paid-one-side.md)
 - [A try ran after its repeat had got 404](a-try-ran-after-its-repeat-had-failed.md)
 - [A turn that was killed for its memory ended each node that ran it](killed-for-memory.md)
 - [A view showed a migrated state that was never saved](a-view-showed-a-state-that-was-never-saved.md)

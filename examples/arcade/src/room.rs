@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant::{
     Actor, Address, Asker, Client, Context, Failure, Handle, HandleAnswer, HandleLater, HasView,
-    Inbox, Ref, SessionId, data, message,
+    Inbox, Ref, Sender, SessionId, data, message,
 };
 
 use crate::chat::{self, Said, Say};
@@ -16,6 +16,9 @@ pub const WIDTH: u8 = 16;
 pub const HEIGHT: u8 = 12;
 pub const MATCH_SECONDS: u32 = 120;
 const MOST_COINS: usize = 8;
+/// How long a room waits before it offers an award again, at first and at most.
+const FIRST_PAUSE: Duration = Duration::from_secs(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 /// The actor `room/KEY`.
 #[data]
@@ -24,6 +27,7 @@ pub struct Room {
     sessions: BTreeMap<SessionId, Ref<Player>>,
     /// The sessions whose clients have dropped out, and may yet come back.
     away: BTreeSet<SessionId>,
+    /// Once the time is up, these are the pieces of those who have yet to confirm their awards.
     pieces: BTreeMap<Ref<Player>, Piece>,
     /// The pieces of those who have left. A rewind closes a plain client's channel, and it joins again.
     bench: BTreeMap<Ref<Player>, Piece>,
@@ -165,6 +169,15 @@ message!(Over, "over");
 struct Second;
 message!(Second, "second");
 
+/// An award that its player has yet to confirm.
+#[data]
+pub struct Payout {
+    to: Ref<Player>,
+    award: Award,
+    pause: Duration,
+}
+message!(Payout, "payout");
+
 impl Actor for Room {
     const KIND: &str = "room";
     // A step shouldn't wait for a disk, and an award does.
@@ -176,6 +189,7 @@ impl Actor for Room {
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Step>().public::<Look>().public::<Say>().internal::<Second>();
         inbox.public::<Career>().answer::<GetProfile>().view();
+        inbox.internal::<Payout>().answer::<Award>();
         inbox.pushes::<Board>().pushes::<Stepped>().pushes::<Taken>().pushes::<Left>();
         inbox.pushes::<Tick>().pushes::<Over>().pushes::<Said>();
     }
@@ -187,6 +201,9 @@ impl Actor for Room {
     }
 
     fn admit(&self, _: &Address, client: &Client) -> Result<(), String> {
+        if self.seconds_left == 0 && !self.pieces.is_empty() {
+            return Err("this match is over".into());
+        }
         Ref::<Player>::new(&client.subject).map(drop).ok_or("that can't be a player's name".into())
     }
 
@@ -300,6 +317,25 @@ impl Handle<Second> for Room {
     }
 }
 
+impl Handle<Payout> for Room {
+    fn handle(&mut self, payout: Payout, cx: &mut Context<Self>) {
+        cx.ask(&payout.to.clone(), payout.award.clone(), payout);
+    }
+}
+
+impl HandleAnswer<Award> for Room {
+    type Then = Payout;
+
+    fn handle_answer(&mut self, paid: Result<(), Failure>, payout: Payout, cx: &mut Context<Self>) {
+        if paid.is_err() {
+            let pause = LONGEST_PAUSE.min(2 * payout.pause);
+            cx.after(payout.pause, Payout { pause, ..payout });
+        } else if self.pieces.remove(&payout.to).is_some() && self.pieces.is_empty() {
+            cx.end();
+        }
+    }
+}
+
 impl Room {
     fn board(&self, cx: &Context<Self>) -> Board {
         Board {
@@ -338,17 +374,23 @@ impl Room {
         }
     }
 
-    fn finish(&self, cx: &mut Context<Self>) {
+    /// The room outlives its match until each award is confirmed, since nobody could repeat one that failed after its end.
+    fn finish(&mut self, cx: &mut Context<Self>) {
         let scores: BTreeMap<_, _> =
             self.pieces.iter().map(|(player, piece)| (player.clone(), piece.score)).collect();
         let best = scores.values().copied().max();
         for (player, &coins) in &scores {
             let award = Award { coins, won: coins > 0 && Some(coins) == best };
-            // One player whose actor is halted must not keep the match from ending.
-            cx.tell(player, award);
+            self.handle(Payout { to: player.clone(), award, pause: FIRST_PAUSE }, cx);
         }
         cx.broadcast(&Over { scores });
-        cx.end();
+        // One player whose actor is halted must not keep the others in the match.
+        self.sessions.clear();
+        cx.sessions().iter().for_each(|it| cx.close(it.id, "the match is over"));
+        match cx.sender() {
+            Sender::Timer(clock) if !self.pieces.is_empty() => cx.cancel(clock),
+            _ => cx.end(),
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use arcade::room::{
     Board, Career, Cell, Direction, Left, Look, MATCH_SECONDS, Over, Piece, Step, Stepped, Taken,
 };
 use arcade::{Coach, Lobby, Player, Room};
-use decant::{Actor, Code};
+use decant::{Actor, Code, Context, Game, Handle, Inbox, data, message};
 use decant_testing::{Session, World};
 
 fn queue_up(world: &mut World, name: &str) -> Session<Player> {
@@ -195,4 +195,53 @@ fn a_client_can_neither_be_another_player_nor_award_itself_coins() {
     let bob = world.join(&Player::at("bob"), "bob").unwrap();
     let refusal = world.ask(&bob, Award { coins: 1000, won: true }).unwrap_err();
     assert_eq!(refusal.code, Code::Denied);
+}
+
+/// A release of the player that fails at its first awards.
+#[data]
+#[derive(Default)]
+struct Clumsy {
+    is_mended: bool,
+    awards: u32,
+}
+
+#[data]
+struct Mend;
+message!(Mend, "mend");
+
+impl Actor for Clumsy {
+    const KIND: &str = Player::KIND;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.internal::<Award>().internal::<Mend>();
+    }
+}
+
+impl Handle<Award> for Clumsy {
+    fn handle(&mut self, _: Award, _: &mut Context<Self>) {
+        assert!(self.is_mended, "a bug");
+        self.awards += 1;
+    }
+}
+
+impl Handle<Mend> for Clumsy {
+    fn handle(&mut self, _: Mend, _: &mut Context<Self>) {
+        self.is_mended = true;
+    }
+}
+
+#[test]
+fn an_award_that_comes_back_is_given_later_and_its_match_is_over_meanwhile() {
+    let mut world = World::new(Game::new(1).actor::<Room>().actor::<Clumsy>());
+    world.allow_warnings();
+    let (room, players) = (Room::at(1), ["ann", "bob"].map(Clumsy::at));
+    let [ann, _] = ["ann", "bob"].map(|name| world.join(&room, name).unwrap());
+    world.ask_as_actor(&players[1], Mend).unwrap();
+    world.advance(Duration::from_secs(u64::from(MATCH_SECONDS) + 60));
+    assert!(world.closed(&ann).is_some() && world.received::<Over>(&ann).len() == 1);
+
+    world.ask_as_actor(&players[0], Mend).unwrap();
+    world.advance(Duration::from_secs(3600));
+    assert_eq!(players.map(|it| world.state(&it).unwrap().awards), [1, 1]);
+    assert!(world.state(&room).is_none());
 }

@@ -15,6 +15,6 @@ pub use trade::{Offer, Settled, Trade};
 pub use tug::{Field, Match, Pull};
 
 pub fn game() -> decant::Game {
-    let game = decant::Game::new(1).actor::<Player>().actor::<Party>().actor::<Queue>();
+    let game = decant::Game::new(2).actor::<Player>().actor::<Party>().actor::<Queue>();
     game.actor::<Match>().actor::<Trade>()
 }

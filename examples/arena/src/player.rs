@@ -1,6 +1,7 @@
 //! A player's account. Its key is the subject of the player's token.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use decant::{Actor, Address, Client, Context, Handle, Inbox, Ref, data, message};
 
@@ -36,10 +37,15 @@ pub struct Found {
 message!(Found, "found");
 
 #[data]
-pub(crate) struct Finished {
+pub struct Finished {
     pub(crate) has_won: bool,
 }
 message!(Finished, "finished");
+
+/// How long to wait before a player is offered again what it has failed to take.
+pub(crate) fn next_pause(last: Duration) -> Duration {
+    (2 * last).clamp(Duration::from_secs(10), Duration::from_secs(3600))
+}
 
 impl Actor for Player {
     const KIND: &str = "player";
@@ -63,7 +69,10 @@ impl Actor for Player {
 
 impl Player {
     pub(crate) fn gain(&mut self, items: Items) {
-        items.into_iter().for_each(|(sort, count)| *self.items.entry(sort).or_default() += count);
+        for (sort, count) in items {
+            let has = self.items.entry(sort).or_default();
+            *has = has.checked_add(count).expect("a player can't hold that many");
+        }
     }
 }
 

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use decant::{
-    Actor, Address, Client, Context, Create, Handle, HasView, Inbox, Message, Missed, Presence,
-    Ref, SessionId, Tags, data, message,
+    Actor, Address, Client, Context, Create, Failure, Handle, HandleAnswer, HasView, Inbox,
+    Message, Missed, Presence, Ref, Sender, SessionId, Tags, data, message,
 };
 
-use crate::player::{Finished, Found, Player};
+use crate::player::{Finished, Found, Player, next_pause};
 
 const STEP: Duration = Duration::from_millis(50);
 /// Two minutes.
@@ -18,6 +18,7 @@ const WINNING_LEAD: u32 = 100;
 #[data]
 #[derive(Default)]
 pub struct Match {
+    /// Once it is over, they have only the players who have yet to confirm their rewards.
     teams: [BTreeSet<Ref<Player>>; 2],
     /// Who has pulled since the last step. A second pull in one step gains nothing.
     pulling: BTreeSet<String>,
@@ -34,6 +35,12 @@ pub struct Field {
     pub missing: BTreeSet<String>,
 }
 
+impl Field {
+    fn is_over(&self) -> bool {
+        self.pulled[0].abs_diff(self.pulled[1]) >= WINNING_LEAD || self.steps >= STEPS
+    }
+}
+
 #[data]
 pub(crate) struct Start {
     pub(crate) teams: [BTreeSet<Ref<Player>>; 2],
@@ -48,6 +55,15 @@ message!(Pull, "pull");
 struct Step {}
 message!(Step, "step");
 
+/// A result that a player has yet to confirm.
+#[data]
+pub struct Reward {
+    to: Ref<Player>,
+    has_won: bool,
+    pause: Duration,
+}
+message!(Reward, "reward");
+
 impl Actor for Match {
     const KIND: &str = "match";
     const REAL_TIME: bool = true;
@@ -56,16 +72,37 @@ impl Actor for Match {
     const TAGS: &[&str] = &["player"];
 
     fn tags(&self, tags: &mut Tags) {
-        tags.add_all("player", self.teams.iter().flatten().map(Ref::key));
+        tags.add_all("player", self.players().map(Ref::key));
     }
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.internal::<Start>().internal::<Step>().public::<Pull>().view();
+        inbox.internal::<Reward>().answer::<Finished>();
     }
 
     fn admit(&self, _: &Address, client: &Client) -> Result<(), String> {
-        let plays = self.teams.iter().flatten().any(|it| it.key() == client.subject);
+        let plays = self.players().any(|it| it.key() == client.subject);
         plays.then_some(()).ok_or_else(|| "you aren't in this match".into())
+    }
+}
+
+impl Match {
+    fn players(&self) -> impl Iterator<Item = &Ref<Player>> {
+        self.teams.iter().flatten().filter(|_| !self.field.is_over())
+    }
+
+    /// A turn with letters is saved before they leave, so no crash takes a result back.
+    fn finish(&mut self, cx: &mut Context<Self>) {
+        let [left, right] = self.field.pulled;
+        for (team, has_won) in self.teams.clone().into_iter().zip([left > right, right > left]) {
+            for to in team {
+                self.handle(Reward { to, has_won, pause: Duration::ZERO }, cx);
+            }
+        }
+        cx.sessions().iter().for_each(|it| cx.close(it.id, "the match is over"));
+        if let Sender::Timer(clock) = cx.sender() {
+            cx.cancel(clock);
+        }
     }
 }
 
@@ -97,12 +134,29 @@ impl Handle<Step> for Match {
         for session in cx.sessions().iter().filter(|it| it.presence == Presence::Present) {
             field.missing.remove(&session.client.subject);
         }
-        let [left, right] = field.pulled;
-        if left.abs_diff(right) >= WINNING_LEAD || field.steps >= STEPS {
-            // A turn with letters is saved before they leave, so no crash takes a result back.
-            for (team, has_won) in teams.iter().zip([left > right, right > left]) {
-                team.iter().for_each(|player| cx.tell(player, Finished { has_won }));
-            }
+        if field.is_over() {
+            self.finish(cx);
+        }
+    }
+}
+
+impl Handle<Reward> for Match {
+    fn handle(&mut self, reward: Reward, cx: &mut Context<Self>) {
+        cx.ask(&reward.to.clone(), Finished { has_won: reward.has_won }, reward);
+    }
+}
+
+impl HandleAnswer<Finished> for Match {
+    type Then = Reward;
+
+    fn handle_answer(&mut self, paid: Result<(), Failure>, reward: Reward, cx: &mut Context<Self>) {
+        if paid.is_err() {
+            let pause = next_pause(reward.pause);
+            cx.after(pause, Reward { pause, ..reward });
+            return;
+        }
+        self.teams.iter_mut().for_each(|team| _ = team.remove(&reward.to));
+        if self.teams.iter().all(BTreeSet::is_empty) {
             cx.end();
         }
     }

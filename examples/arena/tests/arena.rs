@@ -102,3 +102,60 @@ fn a_trade_happens_only_on_mirrored_terms_and_all_else_is_refunded() {
     world.advance(Duration::from_secs(31));
     assert_eq!(gold(world), [75, 125]);
 }
+
+/// A payout that would give a player more than it can count panics, and so comes back.
+#[test]
+fn goods_that_come_back_are_paid_once_their_player_can_take_them() {
+    let world = &mut World::new(game());
+    world.allow_warnings();
+    let [ann, bob, cat] = party(world, ["ann", "bob", "cat"]);
+    let give = |world: &mut World, count| {
+        let items = [("gold".into(), count)].into();
+        world.ask_as_actor(&Player::at("bob"), Settled { items, is_refund: false }).unwrap();
+    };
+    let spend = |world: &mut World, trade, count| {
+        let [gift, thanks] = [offer(&cat, count, 0), offer(&bob, 0, count)];
+        for (gamer, offer) in [(&bob, gift), (&cat, thanks)] {
+            world.ask(&gamer.account, Offer { trade: Trade::at(trade), ..offer }).unwrap().unwrap();
+        }
+    };
+    world.ask(&bob.account, offer(&ann, 10, 30)).unwrap().unwrap();
+    world.ask(&bob.account, Offer { trade: Trade::at(2), ..offer(&ann, 5, 5) }).unwrap().unwrap();
+    give(world, u64::MAX - 85);
+    world.ask(&ann.account, offer(&bob, 30, 10)).unwrap().unwrap();
+    world.advance(Duration::from_secs(60));
+    world.crash();
+    assert_eq!([&ann, &bob].map(|it| items(world, it, "gold")), [80, u64::MAX]);
+
+    spend(world, 3, 100);
+    world.advance(Duration::from_secs(3600));
+    assert_eq!(items(world, &bob, "gold"), u64::MAX - 100 + 30 + 5);
+    assert!([1, 2, 3].iter().all(|it| world.state(&Trade::at(it)).is_none()));
+}
+
+#[test]
+fn so_is_a_medal_and_its_match_is_over_meanwhile() {
+    let world = &mut World::new(game());
+    world.allow_warnings();
+    let ([ann], [bob]) = (party(world, ["ann"]), party(world, ["bob"]));
+    let medals = |count| Items::from([("medal".into(), count)]);
+    let gift = Settled { items: medals(u64::MAX), is_refund: false };
+    world.ask_as_actor(&Player::at("ann"), gift).unwrap();
+    [&ann, &bob].iter().for_each(|it| world.ask(&it.party, Play {}).unwrap());
+    let game = world.received::<Found>(&ann.account).remove(0).game;
+    let rope = world.join(&game, "ann").unwrap();
+    while world.ask(&rope, Pull {}).is_ok() {
+        world.advance(STEP);
+    }
+    assert!(world.join(&game, "ann").is_err());
+    assert!(world.find(Match::query().with("player", "ann")).actors.is_empty());
+
+    let (two, none) = (medals(2), Items::new());
+    for (from, to, give, want) in [(&ann, &bob, two.clone(), none.clone()), (&bob, &ann, none, two)]
+    {
+        world.ask(&from.account, Offer { give, want, ..offer(to, 0, 0) }).unwrap().unwrap();
+    }
+    world.advance(Duration::from_secs(3600));
+    assert_eq!(items(world, &ann, "medal"), u64::MAX - 1);
+    assert!(world.state(&game).is_none());
+}
