@@ -570,6 +570,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [The simulator's judge took a dropped spare for a connection that had ended](the-judge-took-a-spare-for-a-connection.md)
 - [The sleepers of a node without the object store couldn't wake, though its neighbours could read them](sleepers-stayed-on-a-node-without-the-store.md)
 - [The stricter reader refused what an unchanged game had stored](strict-reading-broke-stored-data.md)
+- [The test kit never ran a timer that had waited for a backlog](the-test-kit-leapt-over-sweeps.md)
 - [The test kit passed what a node refuses](the-kit-passed-what-a-node-refuses.md)
 - [The test of a shooter raced its own drain](shooter-test-races-its-drain.md)
 - [The tests of states beyond their limit were starved](starved-test-of-large-states.md)

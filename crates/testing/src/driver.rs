@@ -12,6 +12,7 @@ use decant_core::api::game::Instance;
 use decant_core::api::listing::ListKind;
 use decant_core::api::operator::{Command, Location, NodeStatus, Notice, Refusal, Reply, Ticket};
 use decant_core::api::tags::{Find, Found, Query};
+use decant_core::api::tuning::actors::LONGEST_SWEEP;
 use decant_core::driver::{Action, Event};
 use decant_core::ids::{ActorId, ConnectionId, DiskId, NodeId};
 use decant_core::time::{Instant, WallTime};
@@ -48,7 +49,7 @@ pub(crate) struct Driver {
     reply: Option<Result<Reply, Refusal>>,
     /// The actors' queries under way, which need no call of the test's.
     finds: BTreeMap<Ticket, (Effect, Find)>,
-    /// Until then a session may be about to expire, which its node finds only by its ticks.
+    /// Until then the node may have work that it finds only by its ticks, such as a session that expires.
     ticks_until: Instant,
     pub(crate) allows_warnings: bool,
 }
@@ -176,9 +177,12 @@ impl Driver {
     }
 
     /// The clock leaps from one alarm to the next, so that a month takes no longer than its timers.
-    /// To the node that is as if it had been frozen in between.
+    /// To the node that is as if it had been frozen in between. So it first ticks until its sweeps have found all
+    /// that the test has done, and have put the idle actors to sleep.
     #[track_caller]
     pub(crate) fn advance(&mut self, span: Duration) {
+        let swept = self.cluster.now + config().sleep_after + LONGEST_SWEEP * 2;
+        self.ticks_until = self.ticks_until.max(swept);
         let end = self.cluster.now + span;
         while self.cluster.now < end {
             let ticks = self.cluster.now < self.ticks_until;

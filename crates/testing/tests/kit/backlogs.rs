@@ -214,3 +214,18 @@ fn a_timer_asks_for_no_more_while_its_answers_wait_and_then_catches_up() {
     });
     assert_eq!(lines.len(), 60);
 }
+
+/// Only a sweep finds that the backlog is over, and the place of an actor in a sweep depends on its name.
+#[test]
+fn one_long_leap_of_the_clock_runs_what_has_waited() {
+    for name in 0..20 {
+        let (mut world, editor) = (World::new(game()), &Desk::at("editor"));
+        world.allow_warnings();
+        world.set_backlogged(editor, true);
+        world.ask_as_actor(&Desk::at(name), Do::Begin).unwrap();
+        world.advance(Duration::from_secs(1));
+        world.set_backlogged(editor, false);
+        world.advance(Duration::from_secs(3600));
+        assert_eq!(world.state(editor).unwrap_or_default().lines.len(), 3, "desk {name}");
+    }
+}

@@ -20,7 +20,7 @@ pub(crate) const BYTES_BETWEEN_LOOKS: (usize, usize) = (16 << 10, 64);
 /// The marks of replaced pushes are tidied once they are this many more than half of all.
 pub(crate) const SPARE_MARKS: usize = 16;
 /// Every actor is looked at once in a sweep, and sessions expire after so many sweeps.
-pub(crate) const LONGEST_SWEEP: Duration = secs(5);
+pub const LONGEST_SWEEP: Duration = secs(5);
 /// An actor with more sessions, streams and receipts than this is aged in a visit, which the event loop needn't wait for.
 pub(crate) const AGED_IN_PLACE: usize = 512;
 /// Sweeps are shorter if a session would otherwise expire after fewer than this many.
