@@ -26,6 +26,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A busy node could take a client for away that had answered its ping](a-pong-was-read-and-not-heard.md)
 - [A call that had run got 429](a-call-that-had-run-got-429.md)
 - [A call that never ran used up its key](a-call-that-never-ran-used-up-its-key.md)
+- [A call with a key ran after its final failure](a-call-ran-after-its-final-failure.md)
 - [A call's response was cut off](a-calls-response-was-cut-off.md)
 - [A cancel said that nobody had the job's message](a-cancel-said-that-nobody-had-the-job.md)
 - [A catch-all variant hid a lost field](another-variant-answered-a-trial.md)

@@ -68,7 +68,9 @@ impl Player {
     /// What it says on a new connection.
     pub(crate) fn greet(&mut self) -> Vec<ClientEvent> {
         let Client { subject, backend, subscribed, claims } = self.client.clone();
-        let grant = Grant { backend, claims, ..Grant::unrestricted(subject) };
+        let mut grant = Grant { backend, claims, ..Grant::unrestricted(subject) };
+        // No pattern covers Decant's own actors.
+        grant.actors.push(self.actor.to_string());
         self.epoch += 1;
         let (session, epoch) = (Some(self.name.clone()), self.epoch);
         let (channel, actor, ack, received) =

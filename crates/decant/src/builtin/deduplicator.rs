@@ -1,19 +1,15 @@
 //! The [deduplicator](decant_core::api::calls), which makes one subject's calls by HTTP.
 //!
-//! A key has two deduplicators, its *twins*: one for the subject's tokens with `backend`, and one for those without. Each
-//! has its own limits, and neither sees the other's answers. So before a deduplicator makes a new call, it notes that and
-//! has its twin [`Look`] for the very same one. If both do so at once, the player's gives way.
-//!
 //! A final failure is kept as an answer is. So a try that was held up on its way can't run once its caller has been
-//! told of such a failure.
+//! told of such a failure. That also holds between a key's [twins].
+
+mod twins;
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use decant_core::api::calls::{
-    Call, DEDUPLICATOR, Forwarded, IdempotencyKey, Outcome, deduplicator_of,
-};
+use decant_core::api::calls::{Call, DEDUPLICATOR, Forwarded, IdempotencyKey, Outcome};
 use decant_core::api::game::has_run;
 use decant_core::api::once::{self, ONCE};
 use decant_core::api::operator::Refusal;
@@ -26,9 +22,10 @@ use decant_core::api::tuning::limits::MAX_BODY_BYTES;
 use decant_data::data;
 use decant_wire::typed;
 
+use self::twins::{FOUND, Look, Unmade};
 use crate::{
     Actor, Address, Asker, Client, Code, Context, Failure, Handle, HandleAnswer, HandleLater,
-    Inbox, Map, Message, Missed, Query, Sender, SessionId, Set, message,
+    Inbox, Map, Message, Missed, Query, SessionId, Set, message,
 };
 
 #[data(retired = "overtaking", retired = "swept_at")]
@@ -49,7 +46,7 @@ pub(crate) struct Deduplicator {
     /// The actor of each such call, however long ago it began.
     #[data(added)]
     unanswered: Map<String, Address>,
-    /// The keys of the running calls that still wait for their twin's answer.
+    /// The places of the running calls that still wait for their twin's answer.
     #[data(added)]
     looking: Set<String>,
     /// The twins that wait for the end of a running call.
@@ -60,36 +57,15 @@ pub(crate) struct Deduplicator {
     empty_twins: Set<Address>,
 }
 
-/// Asks a twin whether a call has run.
-#[data]
-struct Look {
-    key: IdempotencyKey,
-    is_backends: bool,
-}
-message!(Look, "look" => Found);
-
-#[data]
-enum Found {
-    HasRun,
-    NotThisCall,
-    NoKeys,
-}
-
-/// A call that is made unless its twin has made it.
-#[data]
-struct Unmade {
-    key: IdempotencyKey,
-    to: Address,
-    name: String,
-    letter: Bytes,
-}
-
 #[data]
 struct Receipt {
     fingerprint: u128,
     /// A hash of the same that no chosen body can match. The receipts of earlier versions have none.
     #[data(added)]
     digest: Option<u64>,
+    /// Whether the call was refused since its token lacks `backend`. That says nothing of one with another token.
+    #[data(added)]
+    lacks_backend: bool,
     progress: Progress,
 }
 
@@ -119,7 +95,6 @@ struct Sweep;
 message!(Sweep, "sweep");
 
 const OUTCOME: &str = "outcome";
-const FOUND: &str = "found";
 
 impl Actor for Deduplicator {
     const KIND: &str = DEDUPLICATOR;
@@ -182,34 +157,27 @@ impl HandleLater<Call> for Deduplicator {
                 Err(why) => cx.answer(asker, Outcome::Failed(why)),
             };
         }
-        if call.key.as_ref().is_some_and(|key| self.receipts.contains_key(&as_second_call(key))) {
-            return cx.answer(asker, Outcome::KeyIsTaken);
-        }
-        let known =
-            call.key.as_ref().and_then(|key| Some((self.receipts.get_mut(&key.text)?, key)));
-        let outcome = match known {
-            Some((receipt, key)) if !receipt.is_for(&call, key) => match receipt.progress {
-                Progress::Ended(_) => Ok(Outcome::KeyIsTaken),
-                // The running call may yet leave the key free, and this refusal must outlast that.
-                Progress::Running(_) => {
-                    self.refuse(as_second_call(key), &call, Outcome::KeyIsTaken, cx)
-                }
-            },
-            Some((Receipt { progress: Progress::Ended(outcome), .. }, _)) => Ok(outcome.clone()),
-            Some((Receipt { progress: Progress::Running(askers), .. }, _)) => {
+        let Some(key) = &call.key else {
+            let sent = self.forward(&call, asker, cx);
+            return sent.unwrap_or_else(|why| cx.answer(asker, Outcome::Failed(why)));
+        };
+        let place = self.place_of(&call, key);
+        let begun = match self.receipts.get_mut(&place).map(|it| &mut it.progress) {
+            Some(Progress::Ended(outcome)) => return cx.answer(asker, outcome.clone()),
+            Some(Progress::Running(askers)) => {
                 askers.push(asker);
                 askers.drain(..askers.len().saturating_sub(WAITING_REPEATS));
                 return;
             }
-            None => match (self.forward(&call, asker, cx), &call.key) {
-                (Ok(()), _) => return,
-                (Err(why), Some(key)) if is_final(&why) => {
-                    self.refuse(key.text.clone(), &call, Outcome::Failed(why), cx)
+            None if place != key.text => self.refuse_as_taken(&call, key, asker, cx),
+            None => match self.forward(&call, asker, cx) {
+                Err(why) if is_final(&why) => {
+                    self.refuse(&call, key, Outcome::Failed(why), asker, cx)
                 }
-                (Err(why), _) => Err(why),
+                other => other,
             },
         };
-        cx.answer(asker, outcome.unwrap_or_else(Outcome::Failed));
+        begun.unwrap_or_else(|why| cx.answer(asker, Outcome::Failed(why)));
     }
 }
 
@@ -240,118 +208,101 @@ impl HandleAnswer<Query> for Deduplicator {
     }
 }
 
-impl HandleLater<Look> for Deduplicator {
-    fn handle_later(&mut self, look: Look, asker: Asker<Look>, cx: &mut Context<Self>) {
-        let Look { key: IdempotencyKey { text, fingerprint }, is_backends } = look;
-        if let Sender::Actor(twin) = cx.sender() {
-            self.empty_twins.remove(twin);
-        }
-        let gives_way = is_backends && self.looking.contains(&text);
-        let same = self.receipts.get(&text).filter(|it| it.fingerprint == fingerprint);
-        match same.map(|it| &it.progress) {
-            Some(Progress::Ended(outcome)) if !is_final_failure(outcome) => {
-                cx.answer(asker, Found::HasRun);
-            }
-            Some(Progress::Running(_)) if !gives_way => _ = self.lookers.insert(text, asker),
-            _ if self.receipts.is_empty() => cx.answer(asker, Found::NoKeys),
-            _ => cx.answer(asker, Found::NotThisCall),
-        }
-        // A player's count of actors lasts until the sweep.
-        if self.called.is_empty() {
-            self.end_if_idle(cx);
+impl Deduplicator {
+    /// Where the receipt of this call is, or belongs.
+    fn place_of(&self, call: &Call, key: &IdempotencyKey) -> String {
+        let second = as_second_call(key);
+        match self.receipts.get(&key.text) {
+            Some(first) if first.is_for(call, key) => key.text.clone(),
+            None if !self.receipts.contains_key(&second) => key.text.clone(),
+            _ => second,
         }
     }
-}
 
-impl Deduplicator {
     fn forward(
         &mut self,
         call: &Call,
         asker: Asker<Call>,
         cx: &mut Context<Self>,
     ) -> Result<(), Failure> {
-        let digest = call.key.as_ref().map(|_| digest_of(call));
         let Call { to, name, body, key } = call.clone();
-        let from @ Sender::Session(session, client) = cx.sender() else {
-            return Err(Failure::new(Code::Denied, "only a door makes calls"));
-        };
+        let (session, client) = caller(cx)?;
         // A letter that its receiver can't read would wait there for another release.
-        cx.game().check(to.kind(), (&name, &body), from)?;
+        cx.game().check(to.kind(), (&name, &body), cx.sender())?;
         self.forget_old_beginnings(cx.now());
         if key.is_some() {
             self.check_memory(cx)?;
         }
         self.check_room(client, &to, key.is_some())?;
-        let (backend, letter) = (client.backend, Forwarded::seal(session, client, body));
-        if let Some(key) = &key {
-            let twin = deduplicator_of(&client.subject, !backend, key.text.as_bytes());
-            let call = Unmade { key: key.clone(), to: to.clone(), name, letter };
-            if self.empty_twins.contains(&twin) {
-                call.make(cx)?;
-            } else {
-                let look = Look { key: key.clone(), is_backends: backend };
-                let look = typed::pack(&look).expect("it is plain data");
-                cx.ask_untyped(&twin, look, (FOUND, &call)).map_err(try_again)?;
-                self.looking.insert(key.text.clone());
+        let letter = Forwarded::seal(session, client, body);
+        if let Some(key) = key {
+            let text = key.text.clone();
+            let unmade = Unmade { key, to: to.clone(), name, letter, refusal: None };
+            let receipt = Receipt::running(call, asker);
+            match self.twin_to_ask(client, &unmade.key) {
+                Some(twin) => self.look(&twin, client, unmade, cx)?,
+                None => unmade.make(cx)?,
             }
+            self.begun.extend((!client.backend).then(|| (text.clone(), cx.now())));
+            self.unanswered.extend((!client.backend).then(|| (text.clone(), to.clone())));
+            self.receipts.insert(text, receipt);
         } else {
             let message = decant_wire::Message { name, body: letter };
             cx.ask_untyped(&to, message, (OUTCOME, &Waiting::Caller(asker))).map_err(try_again)?;
         }
         self.under_way += 1;
-        self.called.extend((!backend).then(|| to.clone()));
-        if let Some(IdempotencyKey { text, fingerprint }) = key {
-            self.begun.extend((!backend).then(|| (text.clone(), cx.now())));
-            self.unanswered.extend((!backend).then(|| (text.clone(), to)));
-            let progress = Progress::Running(vec![asker]);
-            self.receipts.insert(text, Receipt { fingerprint, digest, progress });
-        }
+        self.called.extend((!client.backend).then_some(to));
         Ok(())
     }
 
-    /// Keeps the final outcome of a call that isn't made. Without room for that, the caller must try again.
-    fn refuse(
+    fn refuse_as_taken(
         &mut self,
-        key: String,
         call: &Call,
-        outcome: Outcome,
-        cx: &Context<Self>,
-    ) -> Result<Outcome, Failure> {
-        self.check_memory(cx)?;
-        self.check_room_for_key(cx.client().is_some_and(|it| it.backend))?;
-        let fingerprint = call.key.as_ref().map_or(0, |it| it.fingerprint);
-        let (digest, progress) = (Some(digest_of(call)), Progress::Running(Vec::new()));
-        self.receipts.insert(key.clone(), Receipt { fingerprint, digest, progress });
-        self.end_receipt(key, Some(outcome.clone()), cx.steady_time());
-        Ok(outcome)
+        key: &IdempotencyKey,
+        asker: Asker<Call>,
+        cx: &mut Context<Self>,
+    ) -> Result<(), Failure> {
+        let first = self.receipts.get(&key.text).map(|it| &it.progress);
+        // Before twins told each other of failures, only a running call could leave the key to this one.
+        if cx.version.gate::<21>().is_none() && matches!(first, Some(Progress::Ended(_))) {
+            cx.answer(asker, Outcome::KeyIsTaken);
+            return Ok(());
+        }
+        self.refuse(call, key, Outcome::KeyIsTaken, asker, cx)
     }
 
-    fn take_found(&mut self, found: Result<Found, &Failure>, call: Unmade, cx: &mut Context<Self>) {
-        let key = call.key.text.clone();
-        // After a salvage it may be a second answer, or one to a turn that is lost.
-        if !self.looking.contains(&key)
-            || self.receipts.get(&key).is_none_or(|it| it.fingerprint != call.key.fingerprint)
-        {
-            return;
+    /// Gives a call that isn't made its final outcome, unless its twin has given it another. Without room to keep that,
+    /// the caller must try again.
+    fn refuse(
+        &mut self,
+        call: &Call,
+        key: &IdempotencyKey,
+        refusal: Outcome,
+        asker: Asker<Call>,
+        cx: &mut Context<Self>,
+    ) -> Result<(), Failure> {
+        let (session, client) = caller(cx)?;
+        self.check_memory(cx)?;
+        self.check_room_for_key(client.backend)?;
+        let twins_agree = cx.version.gate::<21>().is_some();
+        let is_denied = matches!(&refusal, Outcome::Failed(why) if why.code == Code::Denied);
+        let lacks_backend = twins_agree && is_denied && !client.backend;
+        let place = place_for(key, Some(&refusal));
+        let receipt = Receipt { lacks_backend, ..Receipt::running(call, asker) };
+        let twin = self.twin_to_ask(client, key).filter(|_| twins_agree && !lacks_backend);
+        if let Some(twin) = &twin {
+            let (to, name) = (call.to.clone(), call.name.clone());
+            let (letter, refusal) =
+                (Forwarded::seal(session, client, Bytes::new()), refusal.clone());
+            let unmade = Unmade { key: key.clone(), to, name, letter, refusal: Some(refusal) };
+            self.look(twin, client, unmade, cx)?;
         }
-        self.looking.remove(&key);
-        if let (Ok(Found::NoKeys), Sender::Actor(twin)) = (&found, cx.sender()) {
-            self.empty_twins.insert(twin.clone());
+        self.under_way += 1;
+        self.receipts.insert(place.clone(), receipt);
+        if twin.is_none() {
+            self.end_call(Waiting::Receipt(place), refusal, false, cx);
         }
-        let has_run = matches!(found, Ok(Found::HasRun));
-        let outcome = match found {
-            // The actor may have judged the caller by `backend`, so its answer is none for this one.
-            Ok(Found::HasRun) => Outcome::Failed(Failure::new(
-                Code::Ended,
-                "it has run before, under a token that differs in `backend`",
-            )),
-            Ok(Found::NotThisCall | Found::NoKeys) => match call.make(cx) {
-                Ok(()) => return,
-                Err(why) => Outcome::Failed(why),
-            },
-            Err(why) => Outcome::Failed(try_again(&why.reason)),
-        };
-        self.end_call(Waiting::Receipt(key), outcome, has_run, cx);
+        Ok(())
     }
 
     fn end_if_idle(&self, cx: &mut Context<Self>) {
@@ -447,11 +398,11 @@ impl Deduplicator {
             Waiting::Receipt(key) => {
                 self.begun.remove(&key);
                 self.unanswered.remove(&key);
+                let kept = (has_run || is_final_failure(&outcome)).then(|| outcome.clone());
                 if let Some(twin) = self.lookers.remove(&key) {
-                    cx.answer(twin, if has_run { Found::HasRun } else { Found::NotThisCall });
+                    twins::answer(twin, kept.as_ref(), cx);
                 }
-                let is_kept = has_run || is_final_failure(&outcome);
-                self.end_receipt(key, is_kept.then(|| outcome.clone()), cx.steady_time())
+                self.end_receipt(key, kept, cx.steady_time())
             }
         };
         askers.into_iter().for_each(|asker| cx.answer(asker, outcome.clone()));
@@ -464,13 +415,14 @@ impl Deduplicator {
         outcome: Option<Outcome>,
         now: SystemTime,
     ) -> Vec<Asker<Call>> {
-        let Some(Receipt { fingerprint, digest, progress: Progress::Running(askers) }) =
-            self.receipts.remove(&key)
-        else {
-            unreachable!("it was just seen to run");
+        let Some(mut receipt) = self.receipts.remove(&key) else {
+            unreachable!("it was just seen")
+        };
+        let Progress::Running(askers) = receipt.progress else {
+            unreachable!("it was seen to run")
         };
         if let Some(outcome) = outcome {
-            let receipt = Receipt { fingerprint, digest, progress: Progress::Ended(outcome) };
+            receipt.progress = Progress::Ended(outcome);
             self.receipt_bytes += receipt.weight(&key);
             self.by_age.insert((now, key.clone()));
             self.receipts.insert(key, receipt);
@@ -479,13 +431,9 @@ impl Deduplicator {
     }
 }
 
-impl Unmade {
-    fn make(self, cx: &mut Context<Deduplicator>) -> Result<(), Failure> {
-        let Self { key: IdempotencyKey { text, fingerprint }, to, name, letter } = self;
-        let then = (id_of(cx.address(), &text, fingerprint), text);
-        let message = decant_wire::Message { name, body: letter };
-        cx.ask_untyped(&to, message, (ONCE, &then)).map_err(try_again)
-    }
+fn caller<'a>(cx: &Context<'a, Deduplicator>) -> Result<(SessionId, &'a Client), Failure> {
+    let caller = cx.session().zip(cx.client());
+    caller.ok_or_else(|| Failure::new(Code::Denied, "only a door makes calls"))
 }
 
 /// Whether its response says that the call hasn't run, and that a repeat is of no use.
@@ -495,10 +443,22 @@ fn is_final(why: &Failure) -> bool {
 }
 
 fn is_final_failure(outcome: &Outcome) -> bool {
-    matches!(outcome, Outcome::Failed(why) if is_final(why))
+    match outcome {
+        Outcome::Answer(_) => false,
+        Outcome::Failed(why) => is_final(why),
+        Outcome::KeyIsTaken => true,
+    }
 }
 
-/// Where the refusal of a call is kept if another call was running under its key. No key has a line break.
+/// Where the receipt of a new call belongs, by the refusal that it is to get.
+fn place_for(key: &IdempotencyKey, refusal: Option<&Outcome>) -> String {
+    match refusal {
+        Some(Outcome::KeyIsTaken) => as_second_call(key),
+        _ => key.text.clone(),
+    }
+}
+
+/// Where the receipt of a call is kept if another call had its key. No key has a line break.
 fn as_second_call(key: &IdempotencyKey) -> String {
     format!("{}\n{:x}", key.text, key.fingerprint)
 }
@@ -516,6 +476,15 @@ fn digest_of(Call { to, name, body, .. }: &Call) -> u64 {
 }
 
 impl Receipt {
+    fn running(call: &Call, asker: Asker<Call>) -> Self {
+        Self {
+            fingerprint: call.key.as_ref().map_or(0, |it| it.fingerprint),
+            digest: Some(digest_of(call)),
+            lacks_backend: false,
+            progress: Progress::Running(vec![asker]),
+        }
+    }
+
     fn is_for(&self, call: &Call, key: &IdempotencyKey) -> bool {
         self.fingerprint == key.fingerprint && self.digest.is_none_or(|it| it == digest_of(call))
     }
@@ -554,7 +523,10 @@ fn a_receipt_is_kept_for_a_day_of_the_steady_time_however_often_it_is_swept() {
     let at = |minutes: u64| SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(60 * minutes);
     let mut deduplicator = Deduplicator::default();
     let progress = Progress::Running(Vec::new());
-    deduplicator.receipts.insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
+    deduplicator.receipts.insert(
+        "key".into(),
+        Receipt { fingerprint: 0, digest: None, lacks_backend: false, progress },
+    );
     deduplicator.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(59));
     let dropped_at = (60..).find(|minute| {
         deduplicator.drop_old_receipts(at(*minute));
@@ -585,8 +557,12 @@ fn known_issue_a_deduplicator_that_is_nearly_full_takes_one_call_at_a_time() {
         Deduplicator { receipt_bytes: PLAYER_RECEIPT_BYTES / 2, ..Deduplicator::default() };
     let is_taken = |key: &u32| {
         let (to, key) = (Address::new("shop", &key.to_string()).unwrap(), key.to_string());
-        let receipt =
-            Receipt { fingerprint: 0, digest: None, progress: Progress::Running(Vec::new()) };
+        let receipt = Receipt {
+            fingerprint: 0,
+            digest: None,
+            lacks_backend: false,
+            progress: Progress::Running(Vec::new()),
+        };
         deduplicator.check_room(&Client::default(), &to, true).is_ok()
             && deduplicator.receipts.insert(key.clone(), receipt).is_none()
             && deduplicator.unanswered.insert(key, to).is_none()
@@ -618,7 +594,8 @@ fn a_call_with_anothers_key_and_fingerprint_is_no_repeat_of_it() {
         key: Some(key.clone()),
     });
     let progress = Progress::Running(Vec::new());
-    let receipt = Receipt { fingerprint: 7, digest: Some(digest_of(&first)), progress };
+    let receipt =
+        Receipt { fingerprint: 7, digest: Some(digest_of(&first)), lacks_backend: false, progress };
     assert!(receipt.is_for(&first, &key) && !receipt.is_for(&other, &key));
     assert!(Receipt { digest: None, ..receipt }.is_for(&first, &key), "an old receipt was lost");
 }
@@ -632,7 +609,7 @@ fn known_issue_a_deduplicator_has_room_for_the_answers_of_all_calls_that_it_lets
     while deduplicator.receipts.len() < 1000 && deduplicator.check_room(&backend, &to, true).is_ok()
     {
         let progress = Progress::Running(Vec::new());
-        let receipt = Receipt { fingerprint: 0, digest: None, progress };
+        let receipt = Receipt { fingerprint: 0, digest: None, lacks_backend: false, progress };
         deduplicator.receipts.insert(deduplicator.receipts.len().to_string(), receipt);
     }
     let bytes = (deduplicator.receipts.len() * MAX_BODY_BYTES) as u64;

@@ -6,6 +6,7 @@ mod early_clients;
 mod groups;
 mod handlers;
 mod jobs;
+mod keys;
 mod limits;
 mod namesakes;
 mod pools;

@@ -295,35 +295,40 @@ fn a_call_with_a_key_runs_once_though_only_one_token_of_its_subject_has_backend(
         post(cluster, &tokens[token % 2], &path, &key, "null").unwrap()
     };
     for key in 1..=40 {
-        let mut answers = match key <= 10 {
-            true => [key, key + 1].map(|token| add(token, 1, key)),
+        let [players, backends] = match key <= 10 {
+            true => {
+                let first = add(key, 1, key);
+                let mut answers = [first, add(key + 1, 1, key)];
+                answers.rotate_left(key % 2);
+                answers
+            }
             false => thread::scope(|scope| {
                 let calls = [0, 1].map(|token| scope.spawn(move || add(token, 1, key)));
                 calls.map(|it| it.join().unwrap())
             }),
         };
-        answers.sort_by_key(|it| it.0);
-        assert_eq!((&answers[0], answers[1].0), (&(200, json!(key)), 504));
-        has(&answers[1].1.to_string(), "has run before")?;
+        assert_eq!(backends, (200, json!(key)));
+        // A player never reads what was said to a backend.
+        let was_first = if key <= 10 { key % 2 == 0 } else { players.0 == 200 };
+        match was_first {
+            true => assert_eq!(players, backends),
+            false => ensure!(players.0 == 504 && players.1.to_string().contains("has run before")),
+        }
     }
     // A player's other call doesn't use up a backend's key.
     assert_eq!([add(0, 2, 41), add(1, 1, 41)], [(200, json!(1)), (200, json!(41))]);
     Ok(())
 }
 
-/// The first caller may as well be a player who has a backend's subject.
 #[test]
-#[should_panic(expected = "the backend was told only that its call has run before")]
-fn excluded_a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first() {
-    let cluster = &Stage::start(crate::plan(3)).unwrap();
-    let [first, second] = [false, true].map(|backend| {
+fn a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first() -> Result<()> {
+    let cluster = &Stage::start(crate::plan(3))?;
+    for backend in [false, true] {
         let token = cluster.token("shop", &["*"], backend);
-        post(cluster, &token, "counter/1/add", "Idempotency-Key: 1\r\n", "null").unwrap()
-    });
-    assert_eq!(first.0, 200);
-    let has_run = second.0 == 504 && second.1.to_string().contains("has run before");
-    assert!(!has_run, "the backend was told only that its call has run before");
-    assert_eq!(second.0, 200, "{}", second.1);
+        let answer = post(cluster, &token, "counter/1/add", "Idempotency-Key: 1\r\n", "null")?;
+        assert_eq!(answer, (200, json!(1)));
+    }
+    Ok(())
 }
 
 #[test]
