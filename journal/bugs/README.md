@@ -28,6 +28,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A call that never ran used up its key](a-call-that-never-ran-used-up-its-key.md)
 - [A call with a key ran after its final failure](a-call-ran-after-its-final-failure.md)
 - [A call's response was cut off](a-calls-response-was-cut-off.md)
+- [A cancel counted nobody, though nearly all had the message](a-cancel-counted-nobody.md)
 - [A cancel said that nobody had the job's message](a-cancel-said-that-nobody-had-the-job.md)
 - [A catch-all variant hid a lost field](another-variant-answered-a-trial.md)
 - [A chain of large links overflowed the stack](large-links.md)
@@ -114,6 +115,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A handover looked like a drop once its drain was cancelled](cancelled-handover-looked-like-a-drop.md)
 - [A handover went back to an older token, and stayed there](a-handover-went-back-to-an-older-token.md)
 - [A hello that waited for a provider's key was lost if its socket moved](hello-lost-in-a-move.md)
+- [A job missed actors, and once exited with 0](a-job-missed-actors.md)
 - [A job stood still while two nodes had lost only each other](a-job-stands-still-across-a-cut.md)
 - [A job that was to begin now skipped its first run](a-job-skipped-its-first-run.md)
 - [A job's first run lost its offset, and an import took 13 for a year](a-jobs-time-lost-its-offset.md)

@@ -7,6 +7,7 @@ use decant_core::api::tags::Tagging;
 use decant_core::api::tuning::gateway::MOST_SEATS;
 use decant_core::api::tuning::tags::MAX_TAGS;
 use decant_core::api::views::ViewKind;
+use decant_data::shape::Shape;
 use decant_node::{App, Config};
 use decant_schema::{Schema, clients::Interface};
 
@@ -203,6 +204,10 @@ impl Kinds {
     /// Whether two bodies of a message to this kind have one value.
     pub(crate) fn are_same(&self, kind: &str, name: &str, bodies: [&[u8]; 2]) -> bool {
         bodies[0] == bodies[1] || self.named(kind).is_ok_and(|kind| kind.are_same(name, bodies))
+    }
+
+    pub(crate) fn shape_of(&self, kind: &str, message: &str) -> Option<Shape> {
+        self.0.get(kind)?.shape_of(message)
     }
 
     /// The body that a letter to this kind would have, in place of one that a backend has written.

@@ -3,6 +3,7 @@
 use std::{any::TypeId, sync::Arc};
 
 use bytes::Bytes;
+use decant_data::shape::Shape;
 use decant_wire::typed;
 
 use crate::exposed::Exposed;
@@ -44,6 +45,7 @@ struct Handler<A: Actor> {
     check: fn(&[u8], Sender) -> Result<(), Failure>,
     respell: fn(&[u8]) -> Result<Bytes, typed::BodyError>,
     are_same: fn([&[u8]; 2]) -> bool,
+    shape: fn() -> Shape,
 }
 
 /// Each audience includes those before it.
@@ -148,6 +150,7 @@ impl<A: Actor> Inbox<A> {
             run: run::<A, M>,
             check,
             respell: typed::respell::<M>,
+            shape: Shape::of::<M>,
             are_same: |bodies| {
                 let read =
                     |body| decant_data::codec::load::<M>(&typed::respell::<M>(body).ok()?).ok();
@@ -221,6 +224,10 @@ impl<A: Actor> Inbox<A> {
     /// Whether two bodies of this message have one value, however they are spelled.
     pub(crate) fn are_same(&self, name: &str, bodies: [&[u8]; 2]) -> bool {
         self.handlers.iter().any(|handler| handler.name == name && (handler.are_same)(bodies))
+    }
+
+    pub(crate) fn shape_of(&self, name: &str) -> Option<Shape> {
+        self.handlers.iter().find(|handler| handler.name == name).map(|handler| (handler.shape)())
     }
 
     fn find(&self, name: &str, from: Sender) -> Result<&Handler<A>, Failure> {

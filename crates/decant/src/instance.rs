@@ -8,6 +8,7 @@ use decant_core::api::calls::Forwarded;
 use decant_core::api::game::{Call, Frozen, Instance, LoadError, Turn};
 use decant_core::api::tags::{Answered, Tagging};
 use decant_core::api::views::{View, ViewKind};
+use decant_data::shape::Shape;
 use decant_schema::{RiskyStates, Schema};
 use decant_wire::typed;
 
@@ -42,6 +43,7 @@ pub(crate) trait Kind: Send + Sync {
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure>;
     fn respell(&self, message: (&str, &[u8]), from: Sender) -> Result<Bytes, Failure>;
     fn are_same(&self, name: &str, bodies: [&[u8]; 2]) -> bool;
+    fn shape_of(&self, name: &str) -> Option<Shape>;
     fn version(&self) -> u32;
     fn type_name(&self) -> &'static str;
     fn describe(&self, schema: &mut Schema);
@@ -111,6 +113,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn are_same(&self, name: &str, bodies: [&[u8]; 2]) -> bool {
         self.are_same(name, bodies)
+    }
+
+    fn shape_of(&self, name: &str) -> Option<Shape> {
+        self.shape_of(name)
     }
 
     fn version(&self) -> u32 {

@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use decant_core::api::jobs::{CancelJob, JOBS, JobStatus, KEY, ListJobs, OrderJob, Progress};
 use decant_core::time::WallTime;
 use decant_wire::Address;
+use serde::Serialize;
 use tokio::time::sleep;
 
 use crate::{
@@ -73,7 +74,8 @@ impl Job {
                 let last = door.ask(access, jobs, &CancelJob { name: name.clone() }).await?;
                 let last =
                     last.ok_or_else(|| Kind::Usage.because(format!("no job is named {name}")))?;
-                output.result(&last, || cancelled(&last));
+                let last = Cancelled::new(last);
+                output.result(&last, || last.describe());
             }
             Command::Start(start) => {
                 let (waits, order) = (!start.no_wait, start.into_order()?);
@@ -117,10 +119,10 @@ async fn follow(
     jobs: &Address,
     mut job: JobStatus,
 ) -> Result<JobStatus, Failure> {
-    while job.progress.is_sending() || job.progress.waiting() > 0 {
+    while !job.progress.is_over() {
         sleep(POLL_INTERVAL).await;
-        let found =
-            door.ask(access, jobs, &ListJobs {}).await?.into_iter().find(|it| it.name == job.name);
+        let all = door.ask(access, jobs, &ListJobs {}).await?;
+        let found = all.into_iter().find(|it| it.name == job.name && !it.is_stopping);
         let before =
             std::mem::replace(&mut job, found.ok_or(Kind::Refused.because("it was cancelled"))?);
         if job.progress.done != before.progress.done {
@@ -130,25 +132,39 @@ async fn follow(
     Ok(job)
 }
 
-/// A run's parts report, and hear of a cancel, only now and then.
-fn cancelled(job: &JobStatus) -> String {
-    let JobStatus { began, progress, .. } = job;
-    let is_under_way = began.is_some() && (progress.is_sending() || progress.waiting() > 0);
-    let rest = match is_under_way {
-        true => {
-            ", but more actors than are counted as done may have the message, or may yet get it. \
-             The run stops within about a second, and what it has sent still arrives."
-        }
-        false => ".",
-    };
-    format!("{}\nIt is cancelled{rest}", line(job))
+/// A job as its cancel has left it.
+#[derive(Serialize)]
+struct Cancelled {
+    #[serde(flatten)]
+    job: JobStatus,
+    /// Whether its counts are.
+    is_final: bool,
+}
+
+impl Cancelled {
+    fn new(job: JobStatus) -> Self {
+        Self { is_final: job.began.is_none() || job.progress.is_over(), job }
+    }
+
+    fn describe(&self) -> String {
+        let rest = match (self.is_final, self.job.progress.is_sending()) {
+            (true, _) => ".",
+            (false, false) => ". The actors that have yet to answer still get the message.",
+            (false, true) => {
+                ", but more actors than are counted may have the message, or may yet get it. \
+                 Some parts of the run have yet to stop."
+            }
+        };
+        format!("{}\nIt is cancelled{rest}", line(&self.job))
+    }
 }
 
 fn line(job: &JobStatus) -> String {
-    let JobStatus { name, kind, message, runs, began, next, progress, .. } = job;
+    let JobStatus { name, kind, message, runs, began, next, progress, is_stopping, .. } = job;
     let at = |seconds: u64| time(WallTime(seconds.saturating_mul(1_000_000)));
     let last = began.map(|it| format!("run {runs} began at {}: {}", at(it), describe(progress)));
     let next = next.map(|it| format!("the next run is at {}", at(it)));
+    let next = next.or(is_stopping.then(|| "it is cancelled, and stopping".into()));
     format!(
         "{name}\t{message} to each {kind}\t{}",
         Vec::from_iter(last.into_iter().chain(next)).join("; ")
@@ -159,7 +175,7 @@ fn describe(progress: &Progress) -> String {
     let Progress { done, had_it, gone, failed, first_failure, unreadable, .. } = progress;
     let others = [
         (progress.waiting(), "yet to answer"),
-        (*had_it, "left out, having had it from an equal order"),
+        (*had_it, "left out, having had it already"),
         (*gone, "gone"),
         (*unreadable, "of any kind unreadable"),
         (*failed, "failed"),
@@ -194,9 +210,19 @@ mod tests {
         let is_final = |began, parts_sent, sent| {
             let progress = Progress { parts_sent, sent, ..Progress::default() };
             let [name, kind, message] = ["apology", "player", "credit"].map(String::from);
-            let (every_s, runs, next) = (None, 1, None);
-            cancelled(&JobStatus { name, kind, message, every_s, runs, began, next, progress })
-                .ends_with("It is cancelled.")
+            let (every_s, runs, next, is_stopping) = (None, 1, None, false);
+            let job = JobStatus {
+                name,
+                kind,
+                message,
+                every_s,
+                runs,
+                began,
+                next,
+                progress,
+                is_stopping,
+            };
+            Cancelled::new(job).describe().ends_with("It is cancelled.")
         };
         assert!(is_final(None, 0, 0) && is_final(Some(0), JOB_PARTS, 0));
         assert!(!is_final(Some(0), 0, 0) && !is_final(Some(0), JOB_PARTS, 1));

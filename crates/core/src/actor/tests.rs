@@ -209,6 +209,7 @@ impl Node {
             sessions: &super::clients::roster::RosterAt { runtime, group: &[], call },
             backlogged: &[],
             is_last_call: false,
+            remembered: self.setup.remembered(),
             room_to_keep: u64::MAX,
             refused_by: &Default::default(),
             missed_firings: 0,

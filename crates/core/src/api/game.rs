@@ -355,6 +355,8 @@ pub struct Turn<'a> {
     pub is_last_call: bool,
     /// How many bytes of calls' answers the node has room for at one deduplicator.
     pub room_to_keep: u64,
+    /// Which asks that run once may be made again.
+    pub remembered: super::once::Remembered,
     /// If the turn is a firing of a timer that [skips](Repeat::Skipping), how many it stands in for.
     pub missed_firings: u64,
     /// The turn's only source of randomness. The ids of timers and effects must come from a part of

@@ -31,8 +31,8 @@ pub struct OrderJob {
 }
 message!(OrderJob, "order" => Result<JobStatus, String>);
 
-/// Stops a job within about a second, and forgets it. The answer is its last status, which lacks
-/// the last second or two of a run that is under way.
+/// Stops a job within about a second, and forgets it. The answer is its last status. That waits some
+/// seconds until the run [is over](Progress::is_over), but not while the cluster's version is below 21.
 #[data]
 pub struct CancelJob {
     /// Its name.
@@ -62,6 +62,9 @@ pub struct JobStatus {
     pub next: Option<u64>,
     /// How far the newest is.
     pub progress: Progress,
+    /// Whether it is listed only because some parts of that run have yet to stop.
+    #[data(added)]
+    pub is_stopping: bool,
 }
 
 /// How far a run is.
@@ -82,7 +85,7 @@ pub struct Progress {
     pub unreadable: u64,
     /// How many of its parts have written to all of their actors.
     pub parts_sent: u32,
-    /// How many actors it has left out, since they have had it from an equal order that a salvage or a reset took back.
+    /// How many actors it has left out, since they have had it from a try that a salvage or a reset took back.
     #[data(added)]
     pub had_it: u64,
 }
@@ -97,6 +100,11 @@ impl Progress {
     pub fn waiting(&self) -> u64 {
         // A salvage may have lost the report of their letters.
         self.sent.saturating_sub(self.done + self.had_it + self.gone + self.failed)
+    }
+
+    /// Whether its counts are final.
+    pub fn is_over(&self) -> bool {
+        !self.is_sending() && self.waiting() == 0
     }
 
     /// Adds what one part has done.

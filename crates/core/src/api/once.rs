@@ -4,7 +4,12 @@
 //! know what has run. So such an ask has an id that its sender would choose again, and its receiver keeps that
 //! for as long as a salvage could bring a repeat.
 
+use std::time::Duration;
+
 use decant_wire::{Address, Code, Failure, Message};
+
+use super::tuning::calls::{RECEIPTS_KEPT, SALVAGE_NOTED_EVERY};
+use crate::time::WallTime;
 
 /// The name of such an ask's `then`, whose body is a list that begins with the id. Only Decant's own actors make them.
 pub const ONCE: &str = "once";
@@ -26,4 +31,36 @@ pub(crate) fn id_in(from: &Address, then: &Message) -> Option<u64> {
 /// What a repeat gets.
 pub fn ran_before() -> Failure {
     Failure::new(Code::Ended, "it has run before, and its answer is lost")
+}
+
+/// What says which of these asks their receivers still know.
+#[derive(Debug, Clone, Copy)]
+pub struct Remembered {
+    pub(crate) session_timeout: Duration,
+    pub(crate) last_salvage: WallTime,
+}
+
+impl Remembered {
+    /// Whether the asks of an actor that began at one time, and was last `heard` of at another, may be made again `now`.
+    ///
+    /// Receivers forget an ask after `session_timeout`, unless a salvage could repeat it or has come. So the actor must have been
+    /// lost in a salvage, soon after it began. Both spans leave time for the asks to arrive.
+    pub fn covers(self, began: WallTime, heard: WallTime, now: WallTime) -> bool {
+        heard < self.last_salvage + SALVAGE_NOTED_EVERY
+            && heard < began + self.session_timeout / 4
+            && now < began + RECEIPTS_KEPT * 3 / 4
+    }
+}
+
+#[test]
+fn asks_may_be_made_again_only_while_all_their_receivers_know_them() {
+    let at = |seconds: u64| WallTime(seconds * 1_000_000);
+    let covers = |last_salvage, heard, now| {
+        Remembered { session_timeout: Duration::from_secs(120), last_salvage: at(last_salvage) }
+            .covers(at(1000), at(heard), at(now))
+    };
+    assert!(covers(5000, 1010, 5010));
+    assert!(!covers(900, 1010, 1020), "something else has lost the asker");
+    assert!(!covers(5000, 1130, 5010), "its first asks were forgotten before it was lost");
+    assert!(!covers(90_000, 1010, 90_010), "a day has passed");
 }

@@ -1,22 +1,26 @@
 //! Jobs, each of which sends one message to every actor of a kind.
 
+mod digest;
+mod parts;
+
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use decant_core::api::game::no_such_actor;
 use decant_core::api::jobs::{CancelJob, JOBS, JobStatus, ListJobs, OrderJob, Progress};
 use decant_core::api::once;
 use decant_core::api::tuning::calls::{
-    JOB_PARTS, JOB_START_GRACE, MAX_JOB_BODY_BYTES, MAX_JOB_NAME_BYTES, MAX_JOBS,
+    JOB_CANCEL_PATIENCE, JOB_PARTS, JOB_ROLL_CALL, JOB_START_GRACE, MAX_JOB_BODY_BYTES,
+    MAX_JOB_NAME_BYTES, MAX_JOBS,
 };
-use decant_data::item::{self, Item};
+use decant_data::shape::Shape;
 use decant_data::{codec, data};
 use decant_wire::json;
 
-use super::part::{Begin, Part, Report, RollCall};
+use self::digest::digest;
+use self::parts::OpenPart;
+use super::part::{Part, Report, RollCall};
 use crate::{
-    Actor, Context, Failure, Handle, HandleAnswer, HandleLater, Inbox, Map, Message, Ref, Sender,
-    TimerId, message,
+    Actor, Asker, Context, Handle, HandleLater, Inbox, Map, Message, Ref, Sender, TimerId, message,
 };
 
 /// The actor that keeps a cluster's jobs. Tell it a [`StartJob`].
@@ -32,6 +36,12 @@ pub struct Jobs {
     /// The same for each [`name_hash`]. After a cancel, the same order is a new one.
     #[data(added)]
     cancels: Map<u16, u64>,
+    /// The cancelled jobs whose runs have yet to stop, by the ids of those.
+    #[data(added)]
+    stopping: Map<u64, Job>,
+    /// Whether a [`Watch`] is due.
+    #[data(added)]
+    is_watching: bool,
 }
 
 impl Jobs {
@@ -49,10 +59,23 @@ struct Job {
     run: u64,
     runs: u64,
     began: Option<SystemTime>,
+    /// What that run has done, without its open parts.
     progress: Progress,
+    /// Those, by their numbers. A run that was begun before version 21 keeps no account of them.
+    #[data(added)]
+    parts: Option<Map<u32, OpenPart>>,
+    #[data(added)]
+    cancel: Option<Cancel>,
     next: Option<(SystemTime, TimerId)>,
     /// Whether a run came due while the last one was still sending.
     is_overdue: bool,
+}
+
+/// Who waits for a cancelled run's counts, and until when.
+#[data]
+struct Cancel {
+    asker: Asker<CancelJob>,
+    until: SystemTime,
 }
 
 /// Starts a *job*, which sends one message to every actor of a kind, asleep or awake, exactly once.
@@ -126,8 +149,13 @@ impl StartJob {
 
     /// What the ids of its runs follow from. An order that is repeated since a salvage has lost it must have the same
     /// runs, so this depends on no other job. But a schedule whose `first` run is another has other runs.
-    fn seed(&self, cancels: &Map<u16, u64>, first: Option<SystemTime>) -> u64 {
-        let (cancels, body) = (cancels.get(&name_hash(&self.name)), digest(&mut &self.body[..]));
+    fn seed(
+        &self,
+        cancels: &Map<u16, u64>,
+        first: Option<SystemTime>,
+        shape: Option<&Shape>,
+    ) -> u64 {
+        let (cancels, body) = (cancels.get(&name_hash(&self.name)), digest(&self.body, shape));
         let rest = format!("{:?}", (cancels, body, self.every, first));
         once::id_of(&[self.kind.as_bytes(), self.message.as_bytes(), rest.as_bytes()])
     }
@@ -142,27 +170,6 @@ impl StartJob {
     }
 }
 
-/// Takes a value off a body. Equal values have the same digest, in whatever order their maps and sets were written.
-fn digest(body: &mut &[u8]) -> Option<u64> {
-    let whole = *body;
-    let item = item::take(body)?;
-    let head = &whole[..whole.len() - body.len()];
-    let (entries, values_in_each) = match item {
-        Item::List(count) => (count, 1),
-        Item::Map(count) => (count, 2),
-        _ => (0, 0),
-    };
-    let mut sum = 0_u64;
-    for _ in 0..entries {
-        let mut entry = Vec::new();
-        for _ in 0..values_in_each {
-            entry.extend(digest(body)?.to_le_bytes());
-        }
-        sum = sum.wrapping_add(once::id_of(&[&entry]));
-    }
-    Some(once::id_of(&[head, &sum.to_le_bytes()]))
-}
-
 /// It is short, so that the counts of cancels don't grow for ever.
 fn name_hash(name: &str) -> u16 {
     once::id_of(&[name.as_bytes()]) as u16
@@ -172,12 +179,18 @@ fn name_hash(name: &str) -> u16 {
 struct Due(String);
 message!(Due, "due");
 
+/// The timer that runs while any run has open parts.
+#[data]
+struct Watch;
+message!(Watch, "watch");
+
 impl Actor for Jobs {
     const KIND: &str = JOBS;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.backend::<OrderJob>().backend::<CancelJob>().backend::<ListJobs>();
         inbox.internal::<StartJob>().internal::<Due>().internal::<Report>().answer::<RollCall>();
+        inbox.internal::<Watch>();
     }
 }
 
@@ -193,9 +206,12 @@ impl Jobs {
         let is_due = order.next_after(cx.now()).is_none()
             || lateness.is_some_and(|it| it <= JOB_START_GRACE);
         let first = if is_due { order.from } else { order.next_after(cx.now()) };
-        let run = order.seed(&self.cancels, first);
-        let (began, progress) = (None, Progress::default());
-        let job = Job { order, run, runs: 0, began, progress, next: None, is_overdue: false };
+        let gate = cx.version.gate::<21>();
+        let shape = gate.and_then(|_| cx.game().shape_of(&order.kind, &order.message));
+        let run = order.seed(&self.cancels, first, shape.as_ref());
+        let (began, progress, parts, cancel, next) = Default::default();
+        let job =
+            Job { order, run, runs: 0, began, progress, parts, cancel, next, is_overdue: false };
         self.jobs.insert(name.clone(), job);
         if is_due {
             self.run(&name, cx);
@@ -214,7 +230,7 @@ impl Jobs {
             Err(format!("a job's message may have {MAX_JOB_BODY_BYTES} bytes at most"))
         } else if every.is_some_and(|period| period < Duration::from_secs(1)) {
             Err("a job's period must be at least a second".into())
-        } else if self.jobs.len() >= MAX_JOBS {
+        } else if self.jobs.len() + self.stopping.len() >= MAX_JOBS {
             Err(format!("there are {MAX_JOBS} jobs already; cancel those that are done"))
         } else if kind.starts_with(crate::Address::RESERVED) {
             Err(format!("{kind} is one of Decant's own kinds"))
@@ -237,23 +253,61 @@ impl Jobs {
     /// Begins a run, unless the last one has yet to reach some actors. Then it begins after that.
     fn run(&mut self, name: &str, cx: &mut Context<Self>) {
         let job = self.jobs.get_mut(name).expect("it is there");
-        job.is_overdue = job.began.is_some() && job.progress.is_sending();
+        job.is_overdue = job.began.is_some() && job.progress().is_sending();
         if job.is_overdue {
-            return Roll::begin(name, job, cx);
+            return job.call_the_roll_unless_watched(cx);
         }
         self.runs += 1;
         let run = once::id_of(&[name.as_bytes(), &job.run.to_le_bytes()]);
         (job.run, job.runs) = (run, job.runs + 1);
         (job.began, job.progress) = (Some(cx.now()), Progress::default());
-        for number in 0..JOB_PARTS {
-            let StartJob { name: job, kind, message, body, .. } = job.order.clone();
-            let begin = Begin { job, run, number, kind, message, body };
-            cx.tell(&Part::of(run, number), begin);
+        job.parts = cx.version.gate::<21>().map(|_| Map::default());
+        (0..JOB_PARTS).for_each(|number| job.begin_part(number, cx));
+        self.watch(cx);
+    }
+
+    fn all_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values().chain(self.stopping.values())
+    }
+
+    fn job_of(&mut self, name: &str, run: u64) -> Option<&mut Job> {
+        self.stopping.get_mut(&run).or(self.jobs.get_mut(name).filter(|job| job.run == run))
+    }
+
+    fn watch(&mut self, cx: &mut Context<Self>) {
+        if !self.is_watching && self.all_jobs().any(Job::has_open_parts) {
+            self.is_watching = true;
+            cx.after(JOB_ROLL_CALL, Watch);
         }
     }
 
-    fn status(&self, name: &str) -> JobStatus {
-        let Job { order, runs, began, progress, next, .. } = self.jobs[name].clone();
+    /// Does what has waited for this run.
+    fn go_on(&mut self, name: &str, run: u64, cx: &mut Context<Self>) {
+        let Some(job) = self.job_of(name, run) else { return };
+        match job.cancel.clone() {
+            // A halted actor could put the last answer off for good.
+            Some(Cancel { asker, until }) if !job.has_open_parts() || until <= cx.now() => {
+                cx.answer(asker, Some(job.status()));
+                if !job.progress().is_sending() {
+                    self.stopping.remove(&run);
+                }
+            }
+            None if job.is_overdue && !job.progress().is_sending() => self.run(name, cx),
+            _ => {}
+        }
+    }
+}
+
+impl Job {
+    /// A run that keeps no account of its parts looks for them only when somebody waits for it.
+    fn call_the_roll_unless_watched(&self, cx: &mut Context<Jobs>) {
+        if self.parts.is_none() {
+            self.call_the_roll(cx);
+        }
+    }
+
+    fn status(&self) -> JobStatus {
+        let (Self { order, runs, began, next, .. }, progress) = (self.clone(), self.progress());
         let StartJob { name, kind, message, every, .. } = order;
         let seconds =
             |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -267,6 +321,7 @@ impl Jobs {
             began,
             next,
             progress,
+            is_stopping: false,
         }
     }
 }
@@ -288,31 +343,46 @@ impl Handle<OrderJob> for Jobs {
             |it| UNIX_EPOCH.checked_add(Duration::from_secs(it)).ok_or("there is no such time");
         let (every, from) = (every_s.map(Duration::from_secs), from.map(time).transpose()?);
         self.start(StartJob { name: name.clone(), kind, message, body, every, from }, cx)?;
-        Ok(self.status(&name))
+        Ok(self.jobs[&name].status())
     }
 }
 
-impl Handle<CancelJob> for Jobs {
-    fn handle(
-        &mut self,
-        CancelJob { name }: CancelJob,
-        cx: &mut Context<Self>,
-    ) -> Option<JobStatus> {
-        let last = self.jobs.contains_key(&name).then(|| self.status(&name))?;
-        self.jobs.remove(&name)?.next.into_iter().for_each(|(_, timer)| cx.cancel(timer));
+impl HandleLater<CancelJob> for Jobs {
+    fn handle_later(&mut self, cancel: CancelJob, asker: Asker<CancelJob>, cx: &mut Context<Self>) {
+        let name = &cancel.name;
+        let Some(mut job) = self.jobs.remove(name) else {
+            let stopping = self.stopping.values().find(|it| it.order.name == *name);
+            return cx.answer(asker, stopping.map(Job::status));
+        };
         self.cancelled += 1;
         self.cancels
-            .insert(name_hash(&name), self.cancels.get(&name_hash(&name)).map_or(1, |it| it + 1));
-        Some(last)
+            .insert(name_hash(name), self.cancels.get(&name_hash(name)).map_or(1, |it| it + 1));
+        job.next.take().into_iter().for_each(|(_, timer)| cx.cancel(timer));
+        if job.has_open_parts() {
+            job.cancel = Some(Cancel { asker, until: cx.now() + JOB_CANCEL_PATIENCE });
+            self.stopping.insert(job.run, job);
+        } else {
+            cx.answer(asker, Some(job.status()));
+        }
     }
 }
 
 impl Handle<ListJobs> for Jobs {
     fn handle(&mut self, _: ListJobs, cx: &mut Context<Self>) -> Vec<JobStatus> {
-        let under_way =
-            self.jobs.iter().filter(|(_, it)| it.began.is_some() && it.progress.is_sending());
-        under_way.for_each(|(name, job)| Roll::begin(name, job, cx));
-        self.jobs.keys().map(|name| self.status(name)).collect()
+        self.jobs.values().for_each(|job| job.call_the_roll_unless_watched(cx));
+        let status = |job: &Job| JobStatus { is_stopping: job.cancel.is_some(), ..job.status() };
+        self.all_jobs().map(status).collect()
+    }
+}
+
+impl Handle<Watch> for Jobs {
+    fn handle(&mut self, _: Watch, cx: &mut Context<Self>) {
+        for (run, job) in self.stopping.clone().iter() {
+            self.go_on(&job.order.name, *run, cx);
+        }
+        self.all_jobs().filter(|job| job.has_open_parts()).for_each(|job| job.call_the_roll(cx));
+        self.is_watching = false;
+        self.watch(cx);
     }
 }
 
@@ -324,60 +394,14 @@ impl Handle<Due> for Jobs {
 }
 
 impl Handle<Report> for Jobs {
-    fn handle(
-        &mut self,
-        Report { job: name, run, since_last }: Report,
-        cx: &mut Context<Self>,
-    ) -> bool {
-        let Some(job) = self.jobs.get_mut(&name).filter(|job| job.run == run) else { return false };
-        job.progress.add(since_last);
-        if job.is_overdue {
-            self.run(&name, cx);
-        }
-        true
-    }
-}
-
-/// Asks a run's parts in turn whether they still send, since one that a salvage has lost never reports.
-#[data]
-pub struct Roll {
-    job: String,
-    run: u64,
-    part: u32,
-}
-
-impl Roll {
-    fn begin(name: &str, job: &Job, cx: &mut Context<Jobs>) {
-        Self { job: name.into(), run: job.run, part: 0 }.call(cx);
-    }
-
-    fn call(self, cx: &mut Context<Jobs>) {
-        // A part that is backlogged is there.
-        let _ = cx.try_ask(&Part::of(self.run, self.part), RollCall {}, self);
-    }
-}
-
-impl HandleAnswer<RollCall> for Jobs {
-    type Then = Roll;
-
-    fn handle_answer(&mut self, sends: Result<bool, Failure>, roll: Roll, cx: &mut Context<Self>) {
-        let is_open = |job: &&mut Job| job.run == roll.run && job.progress.is_sending();
-        let Some(job) = self.jobs.get_mut(&roll.job).filter(is_open) else { return };
-        if sends.unwrap_or_else(|why| why != no_such_actor()) {
-            return;
-        } else if roll.part + 1 < JOB_PARTS {
-            return Roll { part: roll.part + 1, ..roll }.call(cx);
-        }
-        let why = "some of its parts: they were lost, so their actors may have missed this run";
-        job.progress.add(Progress {
-            sent: 1,
-            failed: 1 + job.progress.waiting(),
-            parts_sent: JOB_PARTS - job.progress.parts_sent,
-            ..Progress::default()
-        });
-        job.progress.first_failure = Some(why.into());
-        if job.is_overdue {
-            self.run(&roll.job, cx);
-        }
+    fn handle(&mut self, report: Report, cx: &mut Context<Self>) -> bool {
+        let Report { job: name, run, since_last, is_last } = report;
+        let Some((job, number)) = self.job_of(&name, run).zip(Part::number_of(cx.sender())) else {
+            return false;
+        };
+        job.take_report(number, since_last, is_last, cx.now());
+        let is_wanted = job.cancel.is_none();
+        self.go_on(&name, run, cx);
+        is_wanted
     }
 }

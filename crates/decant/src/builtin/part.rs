@@ -12,7 +12,7 @@ use decant_wire::typed;
 
 use super::jobs::Jobs;
 use crate::{
-    Actor, Address, Context, Create, Failure, Handle, HandleAnswer, Inbox, Message, Missed,
+    Actor, Address, Context, Create, Failure, Handle, HandleAnswer, Inbox, Message, Missed, Sender,
     TimerId, message,
 };
 
@@ -60,6 +60,9 @@ pub(crate) struct Report {
     pub(super) job: String,
     pub(super) run: u64,
     pub(super) since_last: Progress,
+    /// Whether the part ends with it.
+    #[data(added)]
+    pub(super) is_last: bool,
 }
 message!(Report, "report" => bool);
 
@@ -103,6 +106,11 @@ impl Part {
         Self::at(format!("{run}-{number}"))
     }
 
+    pub(super) fn number_of(sender: Sender) -> Option<u32> {
+        let Sender::Actor(part) = sender else { return None };
+        part.key().split_once('-')?.1.parse().ok()
+    }
+
     fn first_id(&self) -> u128 {
         u128::from(self.order.number) * (Self::SPAN + 1)
     }
@@ -144,7 +152,8 @@ impl Part {
             cx.cancel(clock);
             self.news.parts_sent += 1;
         }
-        cx.tell(&Jobs::all(), self.report());
+        let is_last = self.unanswered == 0 && cx.version.gate::<21>().is_some();
+        cx.tell(&Jobs::all(), Report { is_last, ..self.report() });
         if self.unanswered == 0 {
             cx.end();
         }
@@ -152,7 +161,7 @@ impl Part {
 
     fn report(&mut self) -> Report {
         let since_last = std::mem::take(&mut self.news);
-        Report { job: self.order.job.clone(), run: self.order.run, since_last }
+        Report { job: self.order.job.clone(), run: self.order.run, since_last, is_last: false }
     }
 
     fn take_answer(
@@ -193,6 +202,10 @@ impl Handle<Begin> for Part {
 
 impl Handle<Listed> for Part {
     fn handle(&mut self, Listed { actors, unreadable, next }: Listed, cx: &mut Context<Self>) {
+        // It was stopped while it waited for them.
+        if self.clock.is_none() {
+            return;
+        }
         self.queue.extend(actors);
         self.listing = next.map_or(Listing::Ended, Listing::From);
         self.news.unreadable += unreadable;
@@ -222,9 +235,15 @@ impl HandleAnswer<Report> for Part {
     type Then = ();
 
     fn handle_answer(&mut self, is_wanted: Result<bool, Failure>, (): (), cx: &mut Context<Self>) {
-        // A run that a later one has replaced has sent all already.
-        if is_wanted == Ok(false) {
+        if is_wanted != Ok(false) {
+            return;
+        }
+        if cx.version.gate::<21>().is_none() {
             cx.end();
+        } else if self.clock.is_some() {
+            // It stays for the answers, so that a cancelled run's counts are true.
+            (self.queue, self.listing) = (VecDeque::new(), Listing::Ended);
+            self.finish(cx);
         }
     }
 }

@@ -1,16 +1,18 @@
-//! Which orders for a job are the same.
+//! Which orders for a job are the same, and what a cancel counts.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use decant::{Actor, Context, Game, Handle, Inbox, Jobs, data, message};
-use decant_core::api::jobs::{CancelJob, OrderJob};
+use decant::{Actor, Client, Context, Game, Handle, Inbox, Jobs, data, message};
+use decant_core::api::jobs::{CancelJob, ListJobs, OrderJob};
 use decant_testing::World;
 use serde_json::{Value, json};
 
 #[data]
 #[derive(Default)]
-struct Player {}
+struct Player {
+    queues: u64,
+}
 
 #[data]
 struct Gift {
@@ -19,16 +21,26 @@ struct Gift {
 }
 message!(Gift, "gift");
 
+#[data]
+struct Queue(Vec<u32>);
+message!(Queue, "queue");
+
 impl Actor for Player {
     const KIND: &str = "player";
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.backend::<Gift>();
+        inbox.backend::<Gift>().backend::<Queue>();
     }
 }
 
 impl Handle<Gift> for Player {
     fn handle(&mut self, _: Gift, _: &mut Context<Self>) {}
+}
+
+impl Handle<Queue> for Player {
+    fn handle(&mut self, Queue(items): Queue, _: &mut Context<Self>) {
+        self.queues += u64::from(!items.is_empty());
+    }
 }
 
 #[data]
@@ -111,4 +123,43 @@ fn so_has_one_for_another_kind_and_a_schedule_that_is_ordered_again_in_a_later_p
     assert_eq!(run("player", 0), run("player", 0));
     assert_ne!(run("player", 0), run("guild", 0));
     assert_ne!(run("player", 0), run("player", 1));
+}
+
+fn order_queue(world: &mut World, json: &str) {
+    let [name, kind, message, json] = ["gift", "player", "queue", json].map(String::from);
+    let order = OrderJob { name, kind, message, json, every_s: None, from: None };
+    world.ask_as_actor(&Jobs::all(), order).unwrap().unwrap();
+}
+
+#[test]
+fn an_order_whose_list_has_another_order_has_other_runs() {
+    let run = |json| {
+        let Operator(mut world) = Operator::new();
+        order_queue(&mut world, json);
+        serde_json::to_value(world.state(&Jobs::all())).unwrap()["jobs"]["gift"]["run"].as_u64()
+    };
+    assert_eq!(run("[1, 2]"), run("[1, 2]"));
+    assert_ne!(run("[1, 2]"), run("[2, 1]"));
+}
+
+/// The parts list their actors before they hear of the cancel, or after.
+#[test]
+fn a_cancel_counts_exactly_the_actors_that_have_the_message() {
+    for (lists_after, reached) in [(0, 100), (2, 0)] {
+        let Operator(mut world) = Operator::new();
+        (0..100).for_each(|it| world.ask_as_actor(&Player::at(it), Queue(Vec::new())).unwrap());
+        order_queue(&mut world, "[1]");
+        let backend = Client { subject: "decant".into(), backend: true, ..Client::default() };
+        let operator = world.join_as(&Jobs::all(), backend).unwrap();
+        let cancel = world.begin(&operator, CancelJob { name: "gift".into() });
+        let listed = world.ask(&operator, ListJobs {}).unwrap();
+        world.advance(Duration::from_secs(lists_after));
+        world.run_effects();
+        world.advance(Duration::from_secs(2));
+
+        let progress = world.answer(&cancel).unwrap().unwrap().unwrap().progress;
+        let had: u64 = (0..100).map(|it| world.state(&Player::at(it)).unwrap().queues).sum();
+        assert_eq!((progress.done, had, progress.is_sending()), (reached, reached, false));
+        assert_eq!((listed.len(), world.ask(&operator, ListJobs {}).unwrap().len()), (1, 0));
+    }
 }

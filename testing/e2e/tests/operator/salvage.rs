@@ -17,6 +17,7 @@ use league::Player;
 use serde_json::json;
 
 use crate::{
+    actors::await_sleep,
     calls::{league, post},
     command::{Exits, PATIENCE, decant, has},
     data::{import, parse},
@@ -271,6 +272,36 @@ fn neither_a_job_nor_a_call_with_a_key_runs_again_at_an_actor_that_lost_nothing(
     ensure!(players.values().all(|it| it["state"]["days"] == 1), "{players:?}");
     for state in sound.iter().map(|it| &players[it.actor.as_str()]["state"]) {
         ensure!(state["gems"] == 1001, "a player has {state}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_job_whose_parts_are_lost_reaches_once_each_actor_that_lost_nothing() -> Result<()> {
+    let plan = Plan { store: StoreKind::S3, ..league(6) };
+    let cluster = &Cluster::start(plan.with(&crate::HASTE[..2]))?;
+    import(cluster, "", String::from_iter((0..100).map(line_of)))?.exits_with(0)?;
+    (0..100).try_for_each(|it| await_sleep(cluster, &Player::at(it)))?;
+    let jobs = cluster.locate(&["decant.jobs/all".parse()?])?.remove(0).node;
+    let logs = (1..=6).map(|it| replicas_of(cluster, &format!("n{it}")));
+    let logs = logs.collect::<Result<Vec<_>>>()?;
+    let lost = logs.into_iter().find(|it| !it.contains(&jobs)).context("it is in every log")?;
+    let mut sound =
+        cluster.locate(&Vec::from_iter((0..100).map(|it| Player::at(it).address().clone())))?;
+    sound.retain(|it| !lost.contains(&it.node));
+    // The parts wait for the sleepers, and no checkpoint has them.
+    cluster.store().kill()?;
+    run(cluster, "job start day player new_day --no-wait").exits_with(0)?;
+    sleep(Duration::from_secs(2));
+    cluster.kill_together(&lost)?;
+    cluster.store().restart()?;
+    kill_and_salvage(cluster, &lost)?;
+    cluster.wait_settled()?;
+
+    run(cluster, "job start day player new_day").exits_with(0)?;
+    let players = parse(&run(cluster, "export").exits_with(0)?)?;
+    for state in sound.iter().map(|it| &players[it.actor.as_str()]["state"]) {
+        ensure!(state["days"] == 1, "a player has {state}");
     }
     Ok(())
 }

@@ -190,6 +190,7 @@ pub(in crate::actor) fn admit_before_the_end(
             refused_by: &Default::default(),
             is_last_call: true,
             room_to_keep: run.runner.setup.room_to_keep,
+            remembered: run.runner.setup.remembered(),
             missed_firings: 0,
             random: run.random.fork(),
             outputs: Vec::new(),

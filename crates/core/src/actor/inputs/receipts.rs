@@ -61,6 +61,13 @@ impl Receipts {
     }
 }
 
+impl Setup {
+    /// It must claim no more than [`Receipts::sweep`] keeps.
+    pub(in crate::actor) fn remembered(&self) -> once::Remembered {
+        once::Remembered { session_timeout: self.session_timeout, last_salvage: self.last_salvage }
+    }
+}
+
 fn id_of(from: &Address, content: &Content) -> Option<u64> {
     let Content::Ask { then, .. } = content else { return None };
     once::id_in(from, then)

@@ -240,6 +240,7 @@ impl Actor {
             backlogged: &backlogged,
             is_last_call,
             room_to_keep: setup.room_to_keep,
+            remembered: setup.remembered(),
             refused_by,
             missed_firings: runtime.missed_firings(&input, time),
             random: fastrand::Rng::with_seed(seed),

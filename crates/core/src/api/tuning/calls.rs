@@ -41,6 +41,12 @@ pub const JOB_WINDOW: u32 = 16;
 pub const JOB_REPORT: Duration = secs(1);
 /// After so many reports, it stops waiting for the answers so far. So a halted actor holds up no other.
 pub const JOB_PATIENCE_REPORTS: u32 = 10;
+/// The parts of a run that haven't ended are asked this often whether they are still there.
+pub const JOB_ROLL_CALL: Duration = secs(3);
+/// A part counts as lost once it has been missing for this long. A sweep must first have told of a salvage.
+pub const JOB_PART_MISSED_FOR: Duration = super::actors::LONGEST_SWEEP.saturating_add(secs(1));
+/// A cancel waits this long for its run's final counts.
+pub const JOB_CANCEL_PATIENCE: Duration = secs(9);
 /// A new job whose first run was due no longer ago than this runs at once. An older time only gives its beat.
 pub const JOB_START_GRACE: Duration = secs(120);
 /// How many jobs a cluster keeps, finished ones included.
