@@ -394,6 +394,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [C# didn't look inside `Ok` for a dictionary](a-dictionary-kept-its-ok.md)
 - [C# merged the elements of a set, and TypeScript the keys of a map](libraries-merged-elements-and-keys.md)
 - [C# refused a collection of the game's own for its `IsReadOnly`](a-read-only-collection-was-refused.md)
+- [C++ gave a close, a failure and the order of events another meaning](cpp-restated-the-clients-rules.md)
 - [Calls ignored the limit on a player's new actors](calls-ignored-the-limit-on-new-actors.md)
 - [Changes that milder rules had admitted still changed values](admitted-changes-still-changed-values.md)
 - [Chat in a large room filled its node](chat-filled-a-large-room.md)

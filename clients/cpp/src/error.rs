@@ -1,7 +1,7 @@
 //! Why a call has failed, and the guard that keeps panics from the caller.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     ffi::{CString, c_char},
     fmt::Display,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -22,6 +22,7 @@ pub(crate) struct Error {
 
 thread_local! {
     static LAST: RefCell<CString> = RefCell::default();
+    static LAST_SCOPE: Cell<DecantScope> = const { Cell::new(DecantScope::Message) };
 }
 
 /// Runs a call of the C interface.
@@ -31,7 +32,8 @@ pub(crate) fn guard(call: impl FnOnce() -> Result) -> DecantCode {
         let words = words.or(panic.downcast_ref().copied()).unwrap_or_default();
         Err(Error::new(DecantCode::Internal, format!("the client library has panicked: {words}")))
     });
-    let Err(Error { code, reason, .. }) = outcome else { return DecantCode::Ok };
+    let Err(Error { code, scope, reason }) = outcome else { return DecantCode::Ok };
+    LAST_SCOPE.set(scope);
     let reason = CString::new(reason.replace('\0', "\\0")).unwrap_or_default();
     // The destructor of a static object runs after this thread's variables are gone.
     _ = LAST.try_with(|last| last.replace(reason));
@@ -41,6 +43,10 @@ pub(crate) fn guard(call: impl FnOnce() -> Result) -> DecantCode {
 /// The reason of this thread's last failed call.
 pub(crate) fn last() -> *const c_char {
     LAST.try_with(|last| last.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+}
+
+pub(crate) fn last_scope() -> DecantScope {
+    LAST_SCOPE.get()
 }
 
 impl Error {

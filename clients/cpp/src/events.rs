@@ -44,6 +44,10 @@ fn show(event: &Event, reasons: &mut Vec<String>) -> DecantEvent {
         Event::TokenWanted => return blank(DecantKind::TokenWanted),
         Event::RenewalFailed(why) => return failure(DecantKind::RenewalFailed, why.clone().into()),
         Event::Ended(error) => return failure(DecantKind::Ended, error.clone().into()),
+        Event::Lost(error) => {
+            let seq = if let decant_client::Error::Failed { seq, .. } = error { *seq } else { 0 };
+            return DecantEvent { seq, ..failure(DecantKind::Lost, error.clone().into()) };
+        }
         Event::Status(decant_client::Status { node, handovers, resumes, renewals, .. }) => {
             let node = text(node.as_deref().unwrap_or_default());
             let (handovers, resumes, renewals) = (*handovers, *resumes, *renewals);

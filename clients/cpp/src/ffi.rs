@@ -17,7 +17,7 @@ use crate::{
     error::{self, Error, Result, guard},
     types::{
         DECANT_INTERFACE_VERSION, DecantBody, DecantChannel, DecantClient, DecantCode,
-        DecantConfig, DecantEvent, DecantText,
+        DecantConfig, DecantEvent, DecantScope, DecantText,
     },
 };
 
@@ -35,6 +35,12 @@ pub unsafe extern "C" fn decant_text(string: *const c_char) -> DecantText {
 #[unsafe(no_mangle)]
 pub extern "C" fn decant_last_error() -> *const c_char {
     error::last()
+}
+
+/// What had ended when that call failed. A message whose call fails was never sent.
+#[unsafe(no_mangle)]
+pub extern "C" fn decant_last_scope() -> DecantScope {
+    error::last_scope()
 }
 
 /// Makes a client, which begins to connect on a thread of its own. It can join actors at once.
@@ -188,7 +194,7 @@ pub unsafe extern "C" fn decant_set_token(client: DecantClient, token: DecantTex
 }
 
 /// Leaves every channel, and disconnects once all that was sent has run. Poll on until `DECANT_KIND_ENDED`.
-/// It gives up after two minutes in which nothing was acknowledged.
+/// All has run unless `DECANT_KIND_LOST` comes first. It gives up after two minutes in which nothing was acknowledged.
 #[unsafe(no_mangle)]
 pub extern "C" fn decant_close(client: DecantClient) -> DecantCode {
     guard(|| {

@@ -3,7 +3,7 @@
 use std::ffi::c_char;
 
 /// It rises whenever a type or a call of this interface changes.
-pub const DECANT_INTERFACE_VERSION: u32 = 1;
+pub const DECANT_INTERFACE_VERSION: u32 = 2;
 
 /// A client's handle. It is never 0, and never used again.
 pub type DecantClient = u64;
@@ -135,6 +135,8 @@ pub enum DecantKind {
     Closed,
     /// The client's last event: `error`.
     Ended,
+    /// Not all that was sent has run, so a close has failed. It comes just before the client's last event: `error`, and `seq` if one tell failed.
+    Lost,
 }
 
 /// A failure.

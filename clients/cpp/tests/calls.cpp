@@ -85,7 +85,7 @@ void a_failure_costs_only_its_own_message_or_channel() {
     lobby.ask<int>("say", arcade::Say{"hi"}, into(mistyped));
     lobby.ask_say({"still here"}, into(answer));
     lobby.leave();
-    CHECK(lobby.tell_say({"late"}).error().code == Code::Left);
+    CHECK(is(lobby.tell_say({"late"}).error(), Scope::Channel, Code::Left));
     play_until(client, [&] { return denied && closed; });
     CHECK(is(*denied, Scope::Channel, Code::Denied) && is(*closed, Scope::Channel, Code::Left));
     CHECK(is(unknown->error(), Scope::Message, Code::Unknown) && is(large->error(), Scope::Message, Code::TooLarge));
@@ -126,6 +126,37 @@ void an_ask_that_has_run_is_told_from_one_that_has_not() {
     client.close(into(closed));
     play_until(client, [&] { return closed.has_value(); });
     CHECK(is(closed->error(), Scope::Channel, Code::Ended));
+}
+
+Result<> close(Client& client) {
+    optional<Result<>> closed;
+    client.close(into(closed));
+    play_until(client, [&] { return closed.has_value(); });
+    return *closed;
+}
+
+void a_close_fails_for_a_tell_that_never_ran_though_its_channel_has_ended_before() {
+    auto client = *Client::connect(config());
+    auto shop = *ShopActor::join(client, "cpp-shut");
+    shop.on_closed([](const Error&) {});
+    CHECK(shop.tell_shut({}) && shop.tell_buy(1));
+    play_until(client, [&] { return !shop.is_open(); });
+    const Result<> closed = close(client);
+    CHECK(!closed && is(closed.error(), Scope::Channel, Code::Ended));
+}
+
+void an_ask_that_was_cancelled_with_its_channel_fails_nothing() {
+    auto client = *Client::connect(config());
+    ShopActor::join(client, "cpp-cancelled")->ask_offend({}, [](const Result<>&) { fail("it was cancelled"); });
+    CHECK(close(client));
+}
+
+void a_message_for_a_channel_that_has_ended_since_the_last_poll_says_that_it_never_left() {
+    auto client = *Client::connect(config());
+    auto shop = *ShopActor::join(client, "cpp-unpolled");
+    Result<std::uint64_t> sent = shop.tell_shut({});
+    for (; sent; sent = shop.tell_buy(1)) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    CHECK(is(sent.error(), Scope::Channel, Code::Ended));
 }
 
 void a_sender_sees_its_backlog_and_closing_sends_the_rest() {
@@ -200,6 +231,9 @@ int main() {
     connecting_says_why_it_has_failed();
     a_failure_costs_only_its_own_message_or_channel();
     an_ask_that_has_run_is_told_from_one_that_has_not();
+    a_close_fails_for_a_tell_that_never_ran_though_its_channel_has_ended_before();
+    an_ask_that_was_cancelled_with_its_channel_fails_nothing();
+    a_message_for_a_channel_that_has_ended_since_the_last_poll_says_that_it_never_left();
     a_sender_sees_its_backlog_and_closing_sends_the_rest();
     nothing_happens_outside_a_poll_and_a_listener_may_destroy_anything();
     a_client_has_one_thread_which_no_broken_socket_kills();

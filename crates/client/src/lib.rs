@@ -28,6 +28,10 @@
 //! [`polled`] is the same client for a game loop, which never waits.
 //! [`session`] holds all of the protocol, for those who bring their own sockets.
 
+// The player of the conformance scripts names this crate as its integration tests do.
+#[cfg(test)]
+extern crate self as decant_client;
+
 #[cfg(feature = "tokio")]
 mod client;
 pub mod session;

@@ -11,7 +11,17 @@
 #include <stdint.h>
 
 // It rises whenever a type or a call of this interface changes.
-#define DECANT_INTERFACE_VERSION 1
+#define DECANT_INTERFACE_VERSION 2
+
+// What a failure has ended.
+typedef enum DecantScope {
+  // Only one message or call. It has changed nothing, unless it is an ask that fails as ended or expired.
+  DECANT_SCOPE_MESSAGE,
+  // The channel. What was not acknowledged never ran, unless the code is expired or halted.
+  DECANT_SCOPE_CHANNEL,
+  // The whole session. What was not acknowledged may have run.
+  DECANT_SCOPE_SESSION,
+} DecantScope;
 
 // How a call has ended, or why something has failed.
 typedef enum DecantCode {
@@ -81,17 +91,9 @@ typedef enum DecantKind {
   DECANT_KIND_CLOSED,
   // The client's last event: `error`.
   DECANT_KIND_ENDED,
+  // Not all that was sent has run, so a close has failed. It comes just before the client's last event: `error`, and `seq` if one tell failed.
+  DECANT_KIND_LOST,
 } DecantKind;
-
-// What a failure has ended.
-typedef enum DecantScope {
-  // Only one message or call. It has changed nothing, unless it is an ask that fails as ended or expired.
-  DECANT_SCOPE_MESSAGE,
-  // The channel. What was not acknowledged never ran, unless the code is expired or halted.
-  DECANT_SCOPE_CHANNEL,
-  // The whole session. What was not acknowledged may have run.
-  DECANT_SCOPE_SESSION,
-} DecantScope;
 
 // UTF-8, which needn't end in a zero. `data` may be null if `size` is 0.
 typedef struct DecantText {
@@ -176,6 +178,9 @@ struct DecantText decant_text(const char *string);
 // Why this thread's last failed call has failed. It is good until another of its calls fails, and is never null.
 const char *decant_last_error(void);
 
+// What had ended when that call failed. A message whose call fails was never sent.
+enum DecantScope decant_last_scope(void);
+
 // Makes a client, which begins to connect on a thread of its own. It can join actors at once.
 enum DecantCode decant_connect(const struct DecantConfig *config, DecantClient *client);
 
@@ -226,7 +231,7 @@ enum DecantCode decant_set_token(DecantClient client,
                                  struct DecantText token);
 
 // Leaves every channel, and disconnects once all that was sent has run. Poll on until `DECANT_KIND_ENDED`.
-// It gives up after two minutes in which nothing was acknowledged.
+// All has run unless `DECANT_KIND_LOST` comes first. It gives up after two minutes in which nothing was acknowledged.
 enum DecantCode decant_close(DecantClient client);
 
 // Stops the client's thread, and frees the client. What was not acknowledged may or may not run.

@@ -27,7 +27,9 @@ public:
         if (!line_) return;
         leave();
         line_->is_dropped = true;
-        std::exchange(line_->listeners, {});
+        // The failure of an ask that is cancelled must not pass for a tell's.
+        for (const auto& ask : std::exchange(line_->listeners, {}).asks)
+            line_->listeners.asks[ask.first] = [](std::string_view, const Error*) {};
     }
 
     /// Sends a message that needs no answer, and returns its number. If it fails later, `on_failed` hears of it.
@@ -265,7 +267,7 @@ public:
     }
 
     /// Leaves every channel, and disconnects once all that was sent has run. Poll on until `done` is called.
-    /// It fails if a tell fails meanwhile, or a message never runs.
+    /// It fails if a tell fails meanwhile or a message never runs, and also if a tell of an earlier channel never ran.
     void close(std::function<void(Result<>)> done = nullptr) {
         if (session_) session_->close(std::move(done));
     }

@@ -54,8 +54,8 @@ pub(super) struct State {
     pub(super) untold: Vec<watch::Receiver<Progress>>,
     pub(super) sockets: HashMap<Link, Socket>,
     pub(super) last_failure: String,
-    /// Whether a new token has been asked for since the last poll.
-    pub(super) wants_token: bool,
+    /// Only a polled client has it.
+    pub(super) poller: Option<Poller>,
     /// When the timer task wakes by itself.
     wake_at: Option<Instant>,
     /// Set once the client is closing.
@@ -64,7 +64,21 @@ pub(super) struct State {
     clocks: (Instant, SystemTime),
 }
 
+/// What waits for the next poll, apart from the channels' events.
+pub(super) struct Poller {
+    pub(super) wants_token: bool,
+    pub(super) refused_tokens: Vec<Failure>,
+    /// From then on, the caller counts as standing still.
+    pub(super) pauses_at: Instant,
+}
+
 impl State {
+    pub(super) fn notice_pause(&mut self, now: Instant) {
+        if let Some(poller) = self.poller.as_mut().filter(|it| it.pauses_at < now) {
+            self.session.handle_pause(now - std::mem::replace(&mut poller.pauses_at, now));
+        }
+    }
+
     fn close_channel(&mut self, waiters: Waiters, error: Error) {
         if waiters.progress.borrow().owes_report() {
             if self.untold.len() == self.untold.capacity() {
@@ -105,7 +119,7 @@ impl Driver {
                 untold: Vec::new(),
                 sockets: HashMap::new(),
                 last_failure: "no answer".into(),
-                wants_token: false,
+                poller: None,
                 wake_at: None,
                 give_up_at: None,
                 clocks: (Instant::now(), SystemTime::now()),
@@ -125,6 +139,9 @@ impl Driver {
     /// Changes the state, and then does all that the session asks for.
     pub(super) fn drive<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
         let state = &mut *self.state.lock().expect("the client's state is sound");
+        if state.poller.is_some() {
+            state.notice_pause(Instant::now());
+        }
         let result = change(state);
         let now = Instant::now();
         state.notice_sleep(now, SystemTime::now());
@@ -187,7 +204,7 @@ impl Driver {
         })
     }
 
-    fn handle_event(self: &Arc<Self>, state: &mut State, event: Event) {
+    pub(super) fn handle_event(self: &Arc<Self>, state: &mut State, event: Event) {
         self.has_news.store(true, Relaxed);
         match event {
             Event::Dial { link, url } => {
@@ -234,15 +251,16 @@ impl Driver {
                 }
             }
             Event::Expiring { .. } => {
-                state.wants_token = true;
+                state.poller.iter_mut().for_each(|poller| poller.wants_token = true);
                 drop(self.runtime.spawn(self.clone().renew(state.session.token_number())))
             }
             Event::Renewed => self.status.send_modify(|status| {
                 (status.renewals, status.renewal_failure) = (status.renewals + 1, None);
             }),
-            Event::RenewFailed(why) => {
-                self.status.send_modify(|status| status.renewal_failure = Some(why));
-            }
+            Event::RenewFailed(why) => match &mut state.poller {
+                Some(poller) => poller.refused_tokens.push(why),
+                None => self.status.send_modify(|status| status.renewal_failure = Some(why)),
+            },
             Event::Failed(why) => self.end(state, why),
         }
     }

@@ -78,6 +78,8 @@ pub(super) trait Follower: Send {
     fn follow(&self, whole: bool, body: &[u8]) -> bool;
     fn fail(&self, why: Error);
     fn is_dropped(&self) -> bool;
+    /// One more delivery is unread.
+    fn note_delivery(&self) {}
 }
 
 impl<V: Data> Follower for watch::Sender<Latest<V>> {

@@ -8,6 +8,7 @@ use std::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use super::{
     Client, Config, Error, Status,
     actor::{CHANNEL_ROOM, cost},
-    driver::CLIENT_ROOM,
+    driver::{CLIENT_ROOM, Poller},
     mirror::Follower,
     waiters::{Content, Outcome, Progress, Unread, Waiters},
 };
@@ -25,6 +26,9 @@ use crate::session::SendError;
 
 /// What a channel may hold of patches that no poll has fetched. Beyond that, it asks for the whole view instead.
 const UNREAD_PATCH_BYTES: usize = 4 << 20;
+
+/// The time between two polls counts against the fetch of a token only up to this.
+const LONGEST_FRAME: Duration = Duration::from_secs(1);
 
 /// Something that has happened since the last poll.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -37,6 +41,11 @@ pub enum Event {
     RenewalFailed(Failure),
     /// Something has happened on this channel.
     Channel(Channel, ChannelEvent),
+    /// Not all that was sent has run, so a [close](PolledClient::close) has failed. It comes just before `Ended`.
+    ///
+    /// That is so if a tell never ran, whenever its channel ended. It is also so if a tell failed or an ask never
+    /// ran, and no poll had said that before the close.
+    Lost(Error),
     /// The session is over. It is the last event.
     Ended(Error),
 }
@@ -86,6 +95,9 @@ pub struct PolledClient {
     /// What the last poll has reported.
     status: Status,
     renews_tokens: bool,
+    is_closing: bool,
+    /// The first failure that [`Event::Lost`] is to report.
+    loss: Option<Error>,
 }
 
 /// The caller's end of a channel.
@@ -96,14 +108,24 @@ struct Line {
     /// It is as large as the client's, and only measures the channel's backlog.
     room: Arc<Semaphore>,
     open_asks: BTreeSet<u64>,
+    last_tell: u64,
     /// What the last poll has reported.
     joined: bool,
     ack: u64,
 }
 
-/// The events of a view that no poll has fetched, and about the bytes of the patches among them.
 #[derive(Clone, Default)]
-struct Views(Arc<Mutex<(Vec<ChannelEvent>, usize)>>);
+struct Views(Arc<Mutex<UnreadViews>>);
+
+/// The events of a view that no poll has fetched.
+#[derive(Default)]
+struct UnreadViews {
+    /// Each has the number of unread deliveries that came before it.
+    events: Vec<(usize, ChannelEvent)>,
+    deliveries: usize,
+    /// About the bytes of the patches among them.
+    patch_bytes: usize,
+}
 
 impl PolledClient {
     /// Begins to connect. With `renews_tokens`, the caller answers [`Event::TokenWanted`].
@@ -113,9 +135,13 @@ impl PolledClient {
     pub fn start(config: Config, renews_tokens: bool) -> Result<Self, Error> {
         let timeout = config.connect_timeout;
         let client = Client::start(config)?;
-        if renews_tokens {
-            client.driver().drive(|state| state.session.expect_renewals());
-        }
+        client.driver().drive(|state| {
+            let (wants_token, refused_tokens) = Default::default();
+            state.poller = Some(Poller { wants_token, refused_tokens, pauses_at: Instant::now() });
+            if renews_tokens {
+                state.session.expect_renewals();
+            }
+        });
         let connecting = client.clone();
         tokio::spawn(async move {
             if let Err(why @ Error::Unreachable(_)) = connecting.wait_until_connected(timeout).await
@@ -125,7 +151,8 @@ impl PolledClient {
                 driver.drive(|state| driver.end(state, why));
             }
         });
-        Ok(Self { client, lines: BTreeMap::new(), status: Status::default(), renews_tokens })
+        let (lines, status) = Default::default();
+        Ok(Self { client, lines, status, renews_tokens, is_closing: false, loss: None })
     }
 
     /// Opens a channel. Messages may be sent on it at once.
@@ -137,6 +164,7 @@ impl PolledClient {
             views: None,
             room: Arc::new(Semaphore::new(CLIENT_ROOM)),
             open_asks: BTreeSet::new(),
+            last_tell: 0,
             joined: false,
             ack: 0,
         };
@@ -165,7 +193,10 @@ impl PolledClient {
             SendError::TooDeep => Error::TooDeep,
             SendError::Closed => line.progress.borrow().closed.clone().unwrap_or_else(left),
         })?;
-        line.open_asks.extend(ask.then_some(seq));
+        match ask {
+            true => _ = line.open_asks.insert(seq),
+            false => line.last_tell = seq,
+        }
         Ok(seq)
     }
 
@@ -181,6 +212,7 @@ impl PolledClient {
         let views = line.views.get_or_insert_default();
         self.client.driver().drive(|state| {
             if let Some(waiters) = state.waiters.get_mut(&channel) {
+                views.lock().deliveries = line.unread.len();
                 waiters.mirrors = vec![Box::new(views.clone())];
                 state.session.watch(channel);
             }
@@ -200,8 +232,10 @@ impl PolledClient {
         self.client.set_token(token);
     }
 
-    /// Leaves every channel, and then ends the session, as [`Client::close`] does.
-    pub fn close(&self) {
+    /// Leaves every channel, and then ends the session, as [`Client::close`] does. All has run unless
+    /// [`Event::Lost`] comes.
+    pub fn close(&mut self) {
+        self.is_closing = true;
         self.client.driver().close();
     }
 
@@ -210,7 +244,7 @@ impl PolledClient {
         &self.client.driver().has_news
     }
 
-    /// Appends what has happened since the last poll. Each channel's deliveries are in their order.
+    /// Appends what has happened since the last poll. Each channel's deliveries and views are in their order.
     pub fn poll(&mut self, events: &mut Vec<Event>) {
         let driver = self.client.driver();
         if !driver.has_news.swap(false, Relaxed) || self.status.ended.is_some() {
@@ -218,88 +252,119 @@ impl PolledClient {
         }
         // The driver's lock makes the status, the acknowledgements and the deliveries those of one moment.
         driver.drive(|state| {
-            let wants_token = std::mem::take(&mut state.wants_token) && self.renews_tokens;
+            let (now, poller) = (Instant::now(), state.poller.as_mut().expect("it is polled"));
+            poller.pauses_at = now + LONGEST_FRAME;
+            // The time for that passes only with polls, so none of them may be skipped.
+            if state.session.awaits_token(now) {
+                driver.has_news.store(true, Relaxed);
+            }
+            let wants_token = std::mem::take(&mut poller.wants_token) && self.renews_tokens;
             events.extend(wants_token.then_some(Event::TokenWanted));
-            let mut failure = None;
-            driver.status.send_modify(|status| failure = status.renewal_failure.take());
             let status = driver.status.borrow().clone();
             if status != self.status {
                 events.push(Event::Status(status.clone()));
                 self.status = status;
             }
-            events.extend(failure.map(Event::RenewalFailed));
+            events.extend(poller.refused_tokens.drain(..).map(Event::RenewalFailed));
             self.lines.retain(|channel, line| {
-                line.fetch(&mut |event| events.push(Event::Channel(*channel, event)))
+                let mut emit = |event| events.push(Event::Channel(*channel, event));
+                let loss = line.fetch(self.is_closing, &mut emit);
+                self.loss = self.loss.take().or(loss);
+                line.progress.borrow().closed.is_none()
             });
-            events.extend(self.status.ended.clone().map(Event::Ended));
+            if let Some(error) = self.status.ended.clone() {
+                events.extend(self.loss.take().map(Event::Lost));
+                events.push(Event::Ended(error));
+            }
         });
     }
 }
 
 impl Line {
-    /// Returns whether the channel is still open.
-    fn fetch(&mut self, emit: &mut impl FnMut(ChannelEvent)) -> bool {
-        let progress = self.progress.borrow();
+    /// Returns the first failure that makes a close fail.
+    fn fetch(&mut self, is_closing: bool, emit: &mut impl FnMut(ChannelEvent)) -> Option<Error> {
+        let (progress, mut loss) = (self.progress.borrow(), None);
         if progress.joined && !std::mem::replace(&mut self.joined, true) {
             emit(ChannelEvent::Joined);
         }
+        let views = self.views.as_ref().map(|it| std::mem::take(&mut *it.lock()).events);
+        let mut views = views.into_iter().flatten().peekable();
         // The failures that are left after the unread ones are those of a channel that was too slow.
-        while let Some(delivery) =
+        let deliveries = std::iter::from_fn(|| {
             self.unread.try_recv().ok().map(|it| it.0).or_else(|| progress.report(0).err().map(Err))
-        {
-            let event = match delivery.inspect_err(|error| progress.note_told(error)) {
-                Ok(Content::Push(push)) => ChannelEvent::Push(push),
-                Ok(Content::Answer { to, body }) => ChannelEvent::Answer { to, body },
-                Err(Error::Rewound { ran }) => ChannelEvent::Rewound { ran },
-                Err(error @ Error::Failed { seq, .. }) => ChannelEvent::Failed { to: seq, error },
-                Err(other) => unreachable!("no delivery is {other:?}"),
-            };
-            if let ChannelEvent::Answer { to, .. } | ChannelEvent::Failed { to, .. } = &event {
-                self.open_asks.remove(to);
+        });
+        for (place, delivery) in deliveries.enumerate() {
+            while let Some((_, view)) = views.next_if(|it| it.0 <= place) {
+                emit(view);
             }
-            emit(event);
+            emit(match delivery.inspect_err(|error| progress.note_told(error)) {
+                Ok(Content::Push(push)) => ChannelEvent::Push(push),
+                Ok(Content::Answer { to, body }) => {
+                    self.open_asks.remove(&to);
+                    ChannelEvent::Answer { to, body }
+                }
+                Err(Error::Rewound { ran }) => ChannelEvent::Rewound { ran },
+                Err(error @ Error::Failed { seq, .. }) => {
+                    if !self.open_asks.remove(&seq) && is_closing {
+                        loss.get_or_insert_with(|| error.clone());
+                    }
+                    ChannelEvent::Failed { to: seq, error }
+                }
+                Err(other) => unreachable!("no delivery is {other:?}"),
+            });
         }
-        if let Some(views) = &self.views {
-            std::mem::take(&mut *views.lock()).0.into_iter().for_each(&mut *emit);
-        }
+        views.for_each(|(_, view)| emit(view));
         let ack = progress.ack;
         if std::mem::replace(&mut self.ack, ack) < ack {
             emit(ChannelEvent::Acked { ack });
         }
-        let Some(error) = progress.closed.clone() else { return true };
+        let Some(error) = progress.closed.clone() else { return loss };
         for &to in &self.open_asks {
             let error = if to <= ack { Error::unanswered(to, &error) } else { error.clone() };
             emit(ChannelEvent::Failed { to, error });
         }
-        // The event says what never ran, so the driver needn't keep that for a later report.
+        // The loss is kept here, so the driver needn't keep it for a later report.
         drop(progress.report(progress.sent));
+        if ack < if is_closing { progress.sent } else { self.last_tell } {
+            loss.get_or_insert_with(|| error.clone());
+        }
         emit(ChannelEvent::Closed { ack, error });
-        false
+        loss
     }
 }
 
 impl Views {
-    fn lock(&self) -> MutexGuard<'_, (Vec<ChannelEvent>, usize)> {
+    fn lock(&self) -> MutexGuard<'_, UnreadViews> {
         self.0.lock().expect("nothing panics while it holds this")
+    }
+}
+
+impl UnreadViews {
+    fn push(&mut self, event: ChannelEvent) {
+        self.events.push((self.deliveries, event));
     }
 }
 
 impl Follower for Views {
     fn follow(&self, whole: bool, body: &[u8]) -> bool {
-        let (events, patch_bytes) = &mut *self.lock();
+        let unread = &mut *self.lock();
         if whole {
-            (*events, *patch_bytes) = (Vec::new(), 0);
-        } else if *patch_bytes > UNREAD_PATCH_BYTES {
+            (unread.events, unread.patch_bytes) = (Vec::new(), 0);
+        } else if unread.patch_bytes > UNREAD_PATCH_BYTES {
             return false;
         } else {
-            *patch_bytes += body.len() + size_of::<ChannelEvent>();
+            unread.patch_bytes += body.len() + size_of::<ChannelEvent>();
         }
-        events.push(ChannelEvent::View { whole, body: Bytes::copy_from_slice(body) });
+        unread.push(ChannelEvent::View { whole, body: Bytes::copy_from_slice(body) });
         true
     }
 
     fn fail(&self, why: Error) {
-        self.lock().0.push(ChannelEvent::Stale(why));
+        self.lock().push(ChannelEvent::Stale(why));
+    }
+
+    fn note_delivery(&self) {
+        self.lock().deliveries += 1;
     }
 
     fn is_dropped(&self) -> bool {
@@ -308,51 +373,4 @@ impl Follower for Views {
 }
 
 #[cfg(test)]
-mod tests {
-    use decant_wire::Delivery;
-
-    use super::*;
-
-    #[test]
-    fn patches_that_nobody_fetches_give_way_to_a_whole_view() {
-        let views = Views::default();
-        let kept = (0..100).take_while(|_| views.follow(false, &vec![0; 1 << 20])).count();
-        assert_eq!(kept, 4);
-        assert!(views.follow(true, &[7]) && views.follow(false, &[8]));
-        let view = |whole, byte| ChannelEvent::View { whole, body: vec![byte].into() };
-        assert_eq!(views.lock().0, [view(true, 7), view(false, 8)]);
-    }
-
-    #[tokio::test]
-    async fn a_channel_that_was_too_slow_still_reports_each_failure_and_each_ask_once() {
-        let config = Config::new(["ws://never-dialled.invalid"], "token");
-        // The test never yields, so no task of the client runs.
-        let mut client = PolledClient::start(config, false).unwrap();
-        let channel = client.join("room/1".parse().unwrap(), true).unwrap();
-        let message = |bytes| Message { name: "it".into(), body: vec![0; bytes].into() };
-        for ask in [false, true, true] {
-            client.send(channel, message(1), ask).unwrap();
-        }
-        let driver = client.client.driver();
-        driver.drive(|state| {
-            let mut waiters = state.waiters.remove(&channel).unwrap();
-            while waiters.deliver(Delivery::Push(message(16 << 20))) {}
-            waiters.deliver(Delivery::Failed { to: 1, why: Failure::new(Code::Panicked, "") });
-            waiters.deliver(Delivery::Answer { to: 2, body: Bytes::new() });
-            waiters.acknowledge(2);
-            waiters.close(Error::Closed(Failure::new(Code::Left, "")));
-        });
-        let mut events = Vec::new();
-        client.poll(&mut events);
-        let failures = events.iter().filter_map(|event| match event {
-            Event::Channel(
-                _,
-                ChannelEvent::Failed { to, error: Error::Failed { why, .. } | Error::Closed(why) },
-            ) => Some((*to, why.code)),
-            _ => None,
-        });
-        let expected = [(1, Code::Panicked), (2, Code::Ended), (3, Code::TooSlow)];
-        assert_eq!(Vec::from_iter(failures), expected);
-        assert_eq!(client.send(channel, message(1), false), Err(Refusal::NoChannel(channel)));
-    }
-}
+mod tests;

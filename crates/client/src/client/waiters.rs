@@ -171,7 +171,10 @@ impl Waiters {
     fn keep(&mut self, bytes: usize, item: Result<Content, Error>) -> bool {
         let cost = (bytes + UNREAD_OVERHEAD).min(UNREAD_BYTES) as u32;
         match (&self.unread, self.unread_room.clone().try_acquire_many_owned(cost)) {
-            (Some(unread), Ok(room)) => drop(unread.send((item, room))),
+            (Some(unread), Ok(room)) => {
+                drop(unread.send((item, room)));
+                self.mirrors.iter().for_each(|it| it.note_delivery());
+            }
             _ => self.unread = None,
         }
         self.unread.is_some()

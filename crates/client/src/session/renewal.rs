@@ -3,7 +3,11 @@
 //! A join or a message runs under the token that the application had set when it made it. A `Renew` never waits
 //! for older messages, or one stuck actor would hold up all channels. `Queued` names them to the door instead.
 
-use std::{cmp::Ordering, collections::BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use decant_wire::{Channel, ClientFrame, Code, Failure, MAX_TOKEN_BYTES};
 
@@ -29,6 +33,16 @@ impl Session {
     /// The number of the newest token that wasn't refused. A fetch during which it rises is outdated.
     pub fn token_number(&self) -> u64 {
         self.tokens.newest().number
+    }
+
+    /// Whether the session ends unless the application soon sets a token.
+    pub fn awaits_token(&self, now: Instant) -> bool {
+        self.tokens.is_fetching(now)
+    }
+
+    /// The application has stood still for so long, which doesn't count against its time to fetch a token.
+    pub fn handle_pause(&mut self, pause: Duration) {
+        self.tokens.extend_fetch(pause);
     }
 
     pub(super) fn send_token(&mut self) {

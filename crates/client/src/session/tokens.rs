@@ -158,6 +158,12 @@ impl Tokens {
         matches!(self.fetch, Fetch::Until(end) if now < end)
     }
 
+    pub(super) fn extend_fetch(&mut self, by: Duration) {
+        if let Fetch::Until(end) = &mut self.fetch {
+            *end += by;
+        }
+    }
+
     /// A token has proved good. A welcome doesn't show that, since it may be one on trial.
     pub(super) fn end_fetch(&mut self) {
         self.fetch = Fetch::Unasked;

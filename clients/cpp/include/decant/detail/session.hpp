@@ -42,7 +42,9 @@ namespace detail {
 inline DecantText text(std::string_view text) { return {text.data(), text.size()}; }
 inline std::string_view view(DecantText text) { return {text.data, text.size}; }
 inline std::string_view view(DecantBody body) { return {reinterpret_cast<const char*>(body.data), body.size}; }
-inline Error failure(DecantCode code) { return {static_cast<Code>(code), decant_last_error()}; }
+inline Error failure(DecantCode code) {
+    return {static_cast<Code>(code), decant_last_error(), static_cast<Scope>(decant_last_scope())};
+}
 
 /// A function that may be replaced or dropped while it runs.
 template <class... Arguments>
@@ -132,7 +134,7 @@ public:
 
     void close(Done done) {
         decant_close(handle);
-        closes_.push_back({0, Unit{}, std::move(done)});
+        closes_.push_back(std::move(done));
         has_work_ = true;
     }
 
@@ -154,13 +156,14 @@ public:
         for (auto left = due_.size(); left > 0 && !due_.empty(); --left) take_first(due_)();
         if (events_left_ == 0 && handle != 0 && !status.ended) {
             const DecantCode code = decant_poll(handle, &next_event_, &events_left_);
-            if (code != DECANT_CODE_OK) end({static_cast<Code>(code), decant_last_error(), Scope::Session});
+            if (code != DECANT_CODE_OK) {
+                closed_ = Error{static_cast<Code>(code), decant_last_error(), Scope::Session};
+                end(closed_.error());
+            }
         }
         while (events_left_ > 0 && handle != 0) --events_left_, dispatch(*next_event_++);
         while (status.ended && handle != 0 && !closes_.empty()) {
-            Flush close = take_first(closes_);
-            if (status.ended->code != Code::Left) close.result = *status.ended;
-            if (close.done) close.done(std::move(close.result));
+            if (const Done done = take_first(closes_)) done(closed_);
         }
         has_work_ = !due_.empty();
     }
@@ -175,7 +178,7 @@ private:
 
     static Error error_of(const DecantEvent& event) {
         const DecantError& error = event.error;
-        const std::uint64_t seq = event.kind == DECANT_KIND_FAILED ? event.seq : 0;
+        const std::uint64_t seq = event.kind == DECANT_KIND_CLOSED ? 0 : event.seq;
         return {static_cast<Code>(error.code), std::string(view(error.reason)), static_cast<Scope>(error.scope), seq};
     }
 
@@ -196,6 +199,8 @@ private:
             Error error = error_of(event);
             error.reason.insert(0, "the new token was refused: ");
             report(error);
+        } else if (event.kind == DECANT_KIND_LOST) {
+            closed_ = error_of(event);
         } else if (event.kind == DECANT_KIND_ENDED) {
             end(error_of(event));
         } else if (const auto found = lines.find(event.channel); found != lines.end()) {
@@ -221,7 +226,6 @@ private:
             const Error error = error_of(event);
             if (const auto ask = listeners.asks.extract(event.seq)) return ask.mapped()({}, &error);
             spoil(listeners.flushes, event.seq, error);
-            spoil(closes_, 0, error);
             report(listeners.failed, error);
         } else if (event.kind == DECANT_KIND_REWOUND) {
             listeners.rewound(event.seq);
@@ -237,7 +241,6 @@ private:
             const bool has_lost = line.ack < line.sent;
             line.closed = error;
             spoil(listeners.flushes, line.ack + 1, error);
-            if (has_lost) spoil(closes_, 0, error);
             finish_flushes(line);
             const bool is_news = error.scope == Scope::Channel && error.code != Code::Left && !line.is_dropped;
             if (!listeners.closed(error) && (is_news || has_lost)) report(error);
@@ -262,7 +265,9 @@ private:
 
     Config config_;
     std::deque<std::function<void()>> due_;
-    std::deque<Flush> closes_;
+    std::deque<Done> closes_;
+    /// What they get once the session is over.
+    Result<> closed_ = Unit{};
     const DecantEvent* next_event_ = nullptr;
     std::size_t events_left_ = 0;
     const std::atomic<bool>* has_news_ = nullptr;
