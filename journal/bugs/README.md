@@ -310,6 +310,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A trade of the manual paid one side, and stranded the other's goods](a-trade-paid-one-side.md)
 - [A try ran after its repeat had got 404](a-try-ran-after-its-repeat-had-failed.md)
 - [A turn that was killed for its memory ended each node that ran it](killed-for-memory.md)
+- [A variant called `EOF` spoiled the C++ header](a-macro-spoiled-the-cpp-header.md)
 - [A view showed a migrated state that was never saved](a-view-showed-a-state-that-was-never-saved.md)
 - [A writer without the directory was offered replicas only if two other nodes were active](a-writer-without-the-directory-was-offered-too-little.md)
 - [A wrong read was written over the only sound copy of an object](a-wrong-read-was-written-over-its-object.md)

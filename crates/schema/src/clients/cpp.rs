@@ -47,7 +47,12 @@ impl Display for Header<'_> {
         let (namespace, types, order) =
             (&self.namespace, &self.interface.shape.types, self.order());
         writeln!(f, "// Written by the game's `--write-types`. Don't edit it.")?;
-        writeln!(f, "#pragma once\n\n#include <decant/decant.hpp>\n\nnamespace {namespace} {{\n")?;
+        writeln!(f, "#pragma once\n\n#include <decant/decant.hpp>\n")?;
+        let macros = self.possible_macros();
+        for name in &macros {
+            writeln!(f, "#pragma push_macro(\"{name}\")\n#undef {name}")?;
+        }
+        writeln!(f, "namespace {namespace} {{\n")?;
         for operator in ["==", "!=", "<"] {
             writeln!(f, "using ::decant::operators::operator{operator};")?;
         }
@@ -55,10 +60,16 @@ impl Display for Header<'_> {
         for Definition { name, format, .. } in order.iter().map(|it| &types[*it]) {
             match format {
                 Format::Enum(all) if is_plain(all) => {
-                    let names = commas(variants(name, all), |it| it.0);
+                    let all = variants(name, all);
+                    let aliases = all.iter().filter(|it| may_be_macro(&it.0));
+                    let aliases = aliases.map(|(it, _)| format!("{it}_ = {it}"));
+                    let names = commas(all.iter().map(|it| it.0.clone()).chain(aliases), |it| it);
                     writeln!(f, "enum class {name} {{ {names} }};")?;
                 }
                 _ => writeln!(f, "struct {name};")?,
+            }
+            if may_be_macro(name) {
+                writeln!(f, "using {name}_ = {name};")?;
             }
         }
         order.iter().try_for_each(|index| self.write_type(*index, f))?;
@@ -69,7 +80,8 @@ impl Display for Header<'_> {
         for kind in &self.interface.kinds {
             self.write_kind(kind, &scope.add(&format!("{} actor", kind.name)), f)?;
         }
-        writeln!(f, "\n}}  // namespace {namespace}")
+        writeln!(f, "\n}}  // namespace {namespace}")?;
+        macros.iter().try_for_each(|name| writeln!(f, "#pragma pop_macro(\"{name}\")"))
     }
 }
 
@@ -93,6 +105,21 @@ impl<'a> Header<'a> {
         };
         order.sort_by_key(|&it| (count(&self.contained, it), count(&self.embedded, it)));
         order
+    }
+
+    /// The names of the types and variants that a header of the game's platform may have taken.
+    fn possible_macros(&self) -> BTreeSet<String> {
+        let mut names = BTreeSet::new();
+        for Definition { name, format, .. } in
+            self.order().iter().map(|it| &self.interface.shape.types[*it])
+        {
+            names.insert(name.clone());
+            if let Format::Enum(all) = format {
+                names.extend(variants(name, all).into_iter().map(|it| it.0));
+            }
+        }
+        names.retain(|it| may_be_macro(it));
+        names
     }
 
     /// The type for a format. `owner` is the declared type in whose own memory it lies.
@@ -152,6 +179,9 @@ impl<'a> Header<'a> {
             writeln!(f, "    using variant::variant;")?;
             for ((alias, _), path) in variants(name, all).into_iter().zip(paths) {
                 writeln!(f, "    using {alias} = {path};")?;
+                if may_be_macro(&alias) {
+                    writeln!(f, "    using {alias}_ = {path};")?;
+                }
             }
             writeln!(f, "}};")?;
         }
@@ -282,6 +312,11 @@ fn records(Definition { name, format, .. }: &Definition) -> Vec<Record<'_>> {
         }
         _ => vec![Record { name: name.clone(), format, form: form(Some(format)) }],
     }
+}
+
+/// Such a name, as `EOF` is, also gets an alias with an underscore, by which the game can write it.
+fn may_be_macro(name: &str) -> bool {
+    !name.contains(char::is_lowercase)
 }
 
 fn variants<'a>(class: &str, all: &'a [Variant]) -> Vec<(String, &'a Variant)> {

@@ -1,4 +1,4 @@
-//! Types that contain each other, which C++ must declare in the right order, and names that are its keywords.
+//! Types that contain each other, which C++ must declare in the right order, and names that are its keywords or macros.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,20 @@ struct View {
     class: Vec<bool>,
     errno: [bool; 2],
     std: Option<Vec<u8>>,
+    last: (Token, EINVAL),
+}
+
+#[data]
+enum Token {
+    Word,
+    #[data(name = "EOF")]
+    End,
+}
+
+#[data]
+#[allow(clippy::upper_case_acronyms, reason = "it is a macro of C")]
+enum EINVAL {
+    NULL(u8),
 }
 
 #[data(key)]

@@ -22,6 +22,8 @@ void only_compiled(decant::Client& client) {
 
 void only_compiled(new_::KnotActor& knot) {
     knot.watch([](const new_::View& now, const new_::View& before) { std::cout << (now.class_ == before.class_); });
+    static_assert(new_::Token::EOF_ != new_::Token::Word && EOF < 0);
+    std::cout << std::holds_alternative<new_::EINVAL_::NULL_>(new_::EINVAL_{});
     knot.on_closed2([](const new_::Literal& pushed) { std::cout << (pushed < new_::Literal{}); });
     knot.ask_tie(new_::Json::List{{new_::Json::Null{}}}, nullptr);
 }
