@@ -79,6 +79,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A delta took quadratic time when a state shrank](shrinking-state.md)
 - [A delta was applied to another state than it was made from](a-delta-met-another-state.md)
 - [A dependency's feature of `serde_json` turned numbers into objects](a-feature-turned-numbers-into-objects.md)
+- [A dial to a silent seat held a resume up](a-dial-to-a-silent-seat-held-a-resume-up.md)
 - [A discarded visit made a connected client look away](attach-in-a-discarded-visit.md)
 - [A disk that lacked its newest file passed for sound](a-disk-lacked-its-newest-file.md)
 - [A door refused most floats from 2^55 to 2^64 that JavaScript writes](a-door-refused-large-floats.md)

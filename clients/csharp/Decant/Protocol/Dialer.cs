@@ -66,6 +66,10 @@ namespace Decant.Protocol
 
         bool IsActive => attempt != null || nextAt != Session.Never;
 
+        /// <summary>Whether no door has opened, though a dial has run out of time or has taken this part of the usual.</summary>
+        public bool IsStuck(double now, double part) =>
+            attempt?.HasOpened != true && (timeouts > 0 || now >= attempt?.Began + usualMs * part);
+
         public void Offer(string[] doors)
         {
             if (doors.Length == 0) return;

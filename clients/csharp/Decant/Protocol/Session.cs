@@ -154,9 +154,12 @@ namespace Decant.Protocol
             }
             if (current?.Link != link) return;
             var wasStable = now >= current.OpenedAt + StableMs;
+            var wasHandingOver = MustHandOver;
             current = null;
             EndOverlap();
             Events.Enqueue(new SessionEvent.Disconnected { Link = link, Silent = false });
+            // A handover may take its time only while the old connection works. A resume has other doors to try.
+            if (wasHandingOver && dialer.IsStuck(now, 1.0 / 3)) DropDial();
             if (spare != null) SwitchToSpare(now);
             else if (wasStable) dialer.Start(now);
             else dialer.Retry(now);
@@ -171,6 +174,7 @@ namespace Decant.Protocol
                 if (ackAt <= now) channels.AcknowledgeAll().ForEach(Write);
                 var verdict = heartbeat.Check(now, WaitBeforeDialMs(now));
                 if (verdict == Verdict.Ping) Write(new ClientFrame.Ping { Heartbeat = heartbeat.IntervalMs });
+                if (verdict == Verdict.Silent && MustHandOver && dialer.IsStuck(now, 1)) DropDial();
                 if (verdict == Verdict.Silent) dialer.Start(now);
             }
             if (overlapUntil <= now) EndOverlap();

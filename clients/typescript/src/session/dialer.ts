@@ -66,6 +66,13 @@ export class Dialer {
     return this.#dial !== undefined || this.#nextAt < Infinity;
   }
 
+  /** Whether no door has opened, though a dial has run out of time or has taken this part of the usual. */
+  isStuck(now: number, part: number): boolean {
+    const dial = this.#dial;
+    if (dial?.hasOpened) return false;
+    return this.#timeouts > 0 || now >= (dial?.began ?? Infinity) + this.usualMs * part;
+  }
+
   offer(doors: string[]): void {
     if (doors.length === 0) return;
     this.#offered = doors;

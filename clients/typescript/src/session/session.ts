@@ -220,10 +220,13 @@ export class Session {
     }
     if (this.#current?.link !== link) return;
     const wasStable = now >= this.#current.openedAt + STABLE_MS;
+    const wasHandingOver = this.#mustHandOver;
     this.#current = undefined;
     this.#endOverlap();
     this.events.push({ type: "disconnected", link, silent: false });
     if (this.#spare) return this.#switchToSpare(now, this.#spare);
+    // A handover may take its time only while the old connection works. A resume has other doors to try.
+    if (wasHandingOver && this.#dialer.isStuck(now, 1 / 3)) this.#dropDial();
     if (wasStable) this.#dialer.start(now);
     else this.#dialer.retry(now);
     this.#dial(now);
@@ -236,7 +239,10 @@ export class Session {
       const verdict = this.#heartbeat.check(now, this.#waitBeforeDialMs(now));
       if (verdict === "ping")
         this.#write([{ type: "ping", heartbeat: this.#heartbeat.intervalMs }]);
-      if (verdict === "silent") this.#dialer.start(now);
+      if (verdict === "silent") {
+        if (this.#mustHandOver && this.#dialer.isStuck(now, 1)) this.#dropDial();
+        this.#dialer.start(now);
+      }
     }
     if (this.#overlap && this.#overlap.until <= now) this.#endOverlap();
     const { link, deadline } = this.#dialer;

@@ -110,6 +110,15 @@ impl Dialer {
         self.dial.take().map(|dial| dial.link)
     }
 
+    /// Whether no door has opened, though a dial has run out of time or has taken this long.
+    pub(super) fn is_stuck(&self, now: Instant, longest: Duration) -> bool {
+        match &self.dial {
+            Some(dial) if dial.has_opened => false,
+            Some(dial) if now >= dial.began + longest => true,
+            _ => self.timeouts > 0,
+        }
+    }
+
     pub(super) fn is_dialling(&self, link: Link) -> bool {
         self.dial.as_ref().is_some_and(|dial| dial.link == link)
     }

@@ -230,7 +230,12 @@ impl Session {
             self.events.push_back(Event::Disconnected { link, silent: false });
             if self.spare.is_some() {
                 return self.switch_to_spare(now);
-            } else if now < lost.opened_at + STABLE {
+            }
+            // A handover may take its time only while the old connection works. A resume has other doors to try.
+            if lost.asked_at.is_some() && self.dialer.is_stuck(now, self.timing.dial / 3) {
+                self.drop_dial();
+            }
+            if now < lost.opened_at + STABLE {
                 self.dialer.retry(now);
             } else {
                 self.dialer.start(now);
@@ -265,7 +270,12 @@ impl Session {
                 Some(Verdict::Ping { heartbeat }) => {
                     self.frames.push_back((link, ClientFrame::Ping { heartbeat }))
                 }
-                Some(Verdict::Silent) => self.dialer.start(now),
+                Some(Verdict::Silent) => {
+                    if self.must_hand_over() && self.dialer.is_stuck(now, self.timing.dial) {
+                        self.drop_dial();
+                    }
+                    self.dialer.start(now);
+                }
                 Some(Verdict::Wait) | None => {}
             }
         }
