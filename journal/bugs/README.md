@@ -87,6 +87,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A door stayed dead if its source died while its target lacked the directory](dark-door.md)
 - [A door's target hung up on large downloads, and the drain said "safe"](a-doors-target-hung-up-on-downloads.md)
 - [A download that a proxy had buffered cost a reconnect](a-proxy-hid-a-download.md)
+- [A drain closed clients that had just logged in, and said "safe"](a-door-left-a-new-login-behind.md)
 - [A drain failed the logins of far players](a-drain-failed-far-logins.md)
 - [A drain never ended if every target was slow to claim](slow-target-never-claims.md)
 - [A drain offered its shards to the same two refusing nodes for ever](same-refusing-nodes.md)

@@ -58,7 +58,7 @@ pub enum Warning {
         "at this pace the drain misses its deadline: {actors} actors and {connections} connections are left"
     )]
     DrainIsLate { actors: u64, connections: u64 },
-    #[error("the drain closed {count} clients that {why}, such as {example:?}")]
+    #[error("the node closed {count} clients that {why}, such as {example:?}")]
     ClientsClosed { count: usize, why: &'static str, example: String },
 
     #[error("it is slower than its peers ({symptom}), so {outlook}")]

@@ -75,6 +75,15 @@ impl Gateway {
         }
     }
 
+    /// Has the node name a client that a door closes, like any other that a drain closes.
+    pub(super) fn name_left_behind(&self, cx: &mut Context, id: ConnectionId) {
+        let parked = self.moving.parked.get(&id).and_then(|it| unpack(cx, &it.exported));
+        if let Some(connection) = parked.as_ref().or(self.connections.get(&id).map(Box::as_ref)) {
+            let subjects = vec![connection.grant.subject.clone()];
+            cx.report(Report::Cut(subjects, "could not go on with their door"));
+        }
+    }
+
     /// Ends a parked connection whose socket has broken.
     pub(super) fn end_parked(&mut self, cx: &mut Context, id: ConnectionId) {
         if let Some(connection) = self.take_parked(cx, id) {

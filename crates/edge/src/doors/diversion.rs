@@ -78,10 +78,28 @@ impl Diversion {
             batch: Vec::new(),
             images: None,
         };
-        let now = Instant::now();
-        table.note_passage(door, Some(now));
-        table.at_door(door).into_iter().for_each(|(id, client)| diversion.add(id, client, now));
+        table.note_passage(door, Some(Instant::now()));
+        diversion.list_connections(table);
         diversion
+    }
+
+    fn list_connections(&mut self, table: &mut Tables) {
+        let now = Instant::now();
+        table.at_door(self.door).into_iter().for_each(|(id, client)| self.add(id, client, now));
+    }
+
+    /// How many connections are really left, once its own lists are empty. Players are counted wherever they are,
+    /// even between two partitions, and those that it lacks are listed.
+    pub(super) fn recount(&mut self, table: &mut Tables, now: Instant) -> usize {
+        let left = self.left(now);
+        if left > 0 || !self.batch.is_empty() {
+            return left;
+        }
+        let players = table.players_at(self.door);
+        if players > 0 {
+            self.list_connections(table);
+        }
+        players
     }
 
     pub(super) fn add(&mut self, id: ConnectionId, client: SocketAddrV4, now: Instant) {

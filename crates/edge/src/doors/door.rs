@@ -101,7 +101,7 @@ impl Door {
             self.listener.note();
             self.accept(table, Instant::now());
         }
-        let left = self.diversion.as_ref().map_or(0, |it| it.left(now));
+        let left = self.diversion.as_mut().map_or(0, |it| it.recount(table, now));
         let left = left + usize::from(self.listener.due.is_some());
         table
             .events

@@ -515,3 +515,30 @@ fn the_downloads_that_a_door_brings_cost_no_client_its_connection() {
         assert_eq!(clients::read_data(&mut client).len(), BYTES);
     }
 }
+
+/// It is on its way to another partition when the door lists its connections.
+#[test]
+fn a_door_waits_for_a_player_that_it_has_not_listed_and_moves_it() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("expected a message") };
+    let passed = a.0.with(move |edge| edge.take_out(connection)).unwrap();
+    a.divert_to(&b);
+    assert_eq!(a.send_batch(&b), (0, 1));
+    a.act(DoorAction::Thaw);
+    a.0.with(move |edge| edge.put_in(passed)).unwrap();
+    assert_eq!(a.finish_move(&b), 1);
+    assert_echoes(&mut client, "after the move");
+}
+
+#[test]
+fn a_door_that_closes_says_whom_it_leaves_behind() {
+    let Some([a, _b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("expected a message") };
+    a.act(DoorAction::Close);
+    assert!(matches!(a.0.next(), EdgeEvent::LeftBehind(id) if id == connection));
+    assert!(matches!(a.0.next(), EdgeEvent::Closed(id) if id == connection));
+}

@@ -135,7 +135,7 @@ impl Partition {
         let partition = admitted.partition;
         // A door that is leaving knows its connections by their ids, and must learn the new one before its next pick.
         let Some(leaving) = self.translator.edge.at_leaving_door(&admitted.connection) else {
-            return others.shared.commands.post(partition, EdgeCommand::Admitted(admitted.into()));
+            return others.post(partition, EdgeCommand::Admitted(admitted.into()));
         };
         let Partition { translator, events, .. } = others.partition(partition);
         if let Some(id) = translator.take_over(admitted, |event| events.push(event)) {
@@ -282,6 +282,14 @@ impl Lender<'_> {
             self.catch_up();
         }
         &mut self.lent.as_mut().expect("it was just locked").0
+    }
+
+    /// A door must find the command carried out, so the partition has to be locked anew.
+    fn post(&mut self, number: usize, command: EdgeCommand) {
+        if self.lent.as_ref().is_some_and(|(partition, _)| partition.number == number) {
+            self.give_back();
+        }
+        self.shared.commands.post(number, command);
     }
 
     fn catch_up(&mut self) {

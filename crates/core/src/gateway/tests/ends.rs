@@ -148,3 +148,19 @@ fn an_answer_to_older_news_does_not_pass_for_one_to_the_end() {
     hear(&mut it, 0, News::DisconnectNotice(epoch));
     assert!(ends_that_are_sent(&mut it).is_empty());
 }
+
+#[test]
+fn a_client_that_its_door_leaves_behind_is_named_even_if_it_is_frozen() {
+    for is_frozen in [false, true] {
+        let mut it = Cramped::with(Config::default(), false, false);
+        if is_frozen {
+            it.handle(ClientEvent::Picked);
+            it.gateway.pass(&mut it.cx, Cramped::ID, Passage::Export);
+        }
+        it.handle(ClientEvent::LeftBehind);
+        it.handle(ClientEvent::Closed);
+        assert!(
+            it.cx.reports.iter().any(|it| matches!(it, Report::Cut(who, _) if *who == ["ann"]))
+        );
+    }
+}

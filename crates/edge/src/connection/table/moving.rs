@@ -90,7 +90,7 @@ impl Table {
         // Only a client that stops halfway through a handshake message gets this far, or one whose
         // provider doesn't answer, or one that was closed behind a long backlog.
         if is_overdue {
-            self.end(id, &End::Hangup);
+            self.abandon(id);
             return Movability::Ended;
         }
         Movability::Later
@@ -177,15 +177,17 @@ impl Table {
         self.want_write(id);
     }
 
-    /// Ends a connection, or a reserved slot, and tells the owner.
+    /// Ends a connection, or a reserved slot, and tells the owner. A door ends none in any other way.
     pub(crate) fn abandon(&mut self, id: ConnectionId) {
-        match self.slots.get(index(id)).filter(|slot| slot.id == id) {
-            Some(slot) if slot.connection.is_some() => self.end(id, &End::Hangup),
-            Some(_) => {
-                self.free_reserved(id);
-                self.events.push_back(EdgeEvent::Closed(id));
-            }
-            None => {}
+        let Some(slot) = self.slots.get(index(id)).filter(|slot| slot.id == id) else { return };
+        if slot.connection.as_ref().is_none_or(|it| it.stage != Stage::Closing) {
+            self.events.push_back(EdgeEvent::LeftBehind(id));
+        }
+        if slot.connection.is_some() {
+            self.end(id, &End::Hangup);
+        } else {
+            self.free_reserved(id);
+            self.events.push_back(EdgeEvent::Closed(id));
         }
     }
 
