@@ -38,6 +38,8 @@ pub(crate) struct Operator {
     /// For each node that was asked, what it finds unsettled about the cluster.
     pub(crate) doubts: BTreeMap<Host, Option<ClusterStatus>>,
     pub(crate) locations: Vec<Location>,
+    /// The answer to the last move.
+    pub(crate) moved: Vec<Location>,
     /// The answer to the last question about an actor, or why there is none.
     pub(crate) shown: Option<Result<Reply, Refusal>>,
     routes: BTreeMap<(Option<NodeId>, Address), Generation>,
@@ -217,6 +219,7 @@ impl World {
                 self.hear_locations(host, found)?
             }
             (Command::Where(_), Ok(Reply::Locations(found))) => self.operator.locations = found,
+            (Command::Move { .. }, Ok(Reply::Locations(found))) => self.operator.moved = found,
             (Command::ShowActor(_) | Command::Treat(..) | Command::Ordered(..), reply) => {
                 self.operator.shown = Some(reply)
             }

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::door_record::DoorRecord;
 use super::records::{MemberRecord, ShardRecord};
+use super::routes::Route;
 use super::view::{Member, View};
 use crate::api::config::{Config, Identity};
 use crate::api::door::{DoorId, DoorPool};
@@ -51,11 +52,12 @@ impl Seating {
     pub(crate) fn of(view: &View, me: &Identity, config: &Config) -> Self {
         let entry = |it: &Member| (it.id(), (it.record.clone(), Vec::new()));
         let mut active = FxHashMap::from_iter(view.active().map(entry));
-        for door in view.doors() {
-            active.entry(door.owner).and_modify(|(_, doors)| doors.push(*door));
-        }
         let mut doors: Vec<DoorId> = config.doors.doors.clone();
         doors.sort();
+        // This node lacks the public name of a door that it doesn't list, and that door may be due to fall empty.
+        for door in view.doors().filter(|it| doors.binary_search(&it.door).is_ok()) {
+            active.entry(door.owner).and_modify(|(_, doors)| doors.push(*door));
+        }
         let cores = || view.active().map(|it| it.identity().cores.max(1));
         let agrees =
             |it: &Identity| it.has_seats && it.takes_doors && it.terms.doors == me.terms.doors;
@@ -117,7 +119,11 @@ impl Seating {
 
     /// The actor's seat. While the actor is on its way home, that is already there.
     pub(crate) fn seat(&self, actor: ActorId) -> Option<Seat> {
-        let shard = self.shard(actor)?;
+        self.seat_by(actor, (*self.shard(actor)?).into())
+    }
+
+    /// The same by a route, which may be newer than this copy of the view.
+    pub(crate) fn seat_by(&self, actor: ActorId, shard: Route) -> Option<Seat> {
         let is_canary =
             |node| self.active.get(&node).is_some_and(|it| it.0.identity.canary_share().is_some());
         let leads_home = |door: &DoorRecord| {

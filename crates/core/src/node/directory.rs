@@ -92,7 +92,12 @@ impl Node {
             self.recovery.review(cx, &self.liveness);
         }
         self.quarantines.follow(cx, &mut self.hosts, &changes);
+        let has_arrivals = changes.shards.iter().any(|shard| shard.owner == cx.me.id);
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
+        // Their turns name their own seats. Other seats can wait for the tick.
+        if has_arrivals {
+            self.follow_seats();
+        }
         self.update_links(changes.joined, changes.died);
         if changes.members {
             self.hosts.order(&mut self.cx, HostOrder::Releases);

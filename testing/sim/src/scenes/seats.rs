@@ -7,7 +7,7 @@ use super::stage::{Seat, tell_balanced};
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, address};
-use crate::plan::door;
+use crate::plan::{SPARE_DOOR, door};
 use crate::world::{Host, World};
 use crate::{Plan, forwarders};
 
@@ -39,12 +39,16 @@ impl World {
         Ok(table)
     }
 
+    fn url_of(&mut self, host: Host, actor: u32) -> Result<Option<String>, Violation> {
+        self.order(host, Command::Where(vec![address(actor)]));
+        self.run_for(SECOND / 100)?;
+        Ok(self.operator.locations.pop().and_then(|it| it.url))
+    }
+
     /// Plain clients, each of which dials the URL that a matchmaker would name.
     fn seat_plain_clients(&mut self) -> Result<Table, Violation> {
         let sit = |actor| {
-            self.order(0, Command::Where(vec![address(actor)]));
-            self.run_for(SECOND / 100)?;
-            let url = self.operator.locations.pop().and_then(|it| it.url).expect("it has a seat");
+            let url = self.url_of(0, actor)?.expect("it has a seat");
             let player = self.add_plain_player_through(format!("p{}", self.players.len()), &url);
             let seat = self.try_to_sit(player, actor)?;
             self.ask(seat, Deed::Nothing).map(|()| (actor, seat))
@@ -277,5 +281,44 @@ fn behind_a_front_nobody_is_handed_over() {
         let table = world.seat_libraries()?;
         world.run_for(15 * SECOND)?;
         world.expect_dials(table.len())
+    });
+}
+
+#[test]
+fn a_node_names_no_seat_at_a_door_that_it_does_not_list() {
+    tell_balanced(with_few_doors, |world| {
+        for host in 1..4 {
+            world.machines[host].lists_spare_door = true;
+            world.restart_by_a_drain(host)?;
+        }
+        world.run_for(15 * SECOND)?;
+        let holder = world.machine_behind(SPARE_DOOR).expect("most nodes list it");
+        let spare = Some(world.plan.config.doors.url(SPARE_DOOR));
+        let mut are_there = [false; 2];
+        for actor in matches() {
+            world.place(actor, holder)?;
+            world.run_for(SECOND / 5)?;
+            for (host, is_there) in are_there.iter_mut().enumerate() {
+                *is_there |= world.url_of(host, actor)? == spare;
+            }
+        }
+        ensure!(are_there == [false, true], Progress, "it is named: {are_there:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_answer_to_a_move_names_the_new_nodes_seat() {
+    tell_balanced(without_doors, |world| {
+        for _ in 0..5 {
+            let to = (world.owner(0)? + 1) % 5;
+            world.order_move(0, to)?;
+            world.until("the move is answered", |it| !it.operator.moved.is_empty())?;
+            let told = world.operator.moved.pop().and_then(|it| it.url);
+            world.run_for(SECOND)?;
+            let later = world.url_of(0, 0)?;
+            ensure!(told == later, Progress, "it named {told:?}, and not {later:?}");
+        }
+        Ok(())
     });
 }
