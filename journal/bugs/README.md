@@ -212,6 +212,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A player was closed for asking for more at once than is kept for it](a-player-asked-for-more-than-is-kept.md)
 - [A player who hung up escaped its rate of answers](hang-ups-escaped-the-rate-of-answers.md)
 - [A player who sent faster than its rate of bytes was closed as too slow](closed-behind-the-rate-of-bytes.md)
+- [A player who went on to the next match lost the answers and pushes of the last](a-narrower-resume-lost-its-answers.md)
 - [A player whose token had expired lost the last deliveries of a sleeper](a-sleeper-kept-its-last-deliveries.md)
 - [A player's choice of a key spoiled every JSON mirror](a-key-was-spelled-by-its-neighbours.md)
 - [A player's hung turns were counted for each node](hung-turns-counted-for-each-node.md)
@@ -258,6 +259,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A salvage named a tenth of the actors that lost turns](a-salvage-named-a-tenth-of-its-loss.md)
 - [A salvage preferred a checkpoint from before a drain to a whole replica](a-salvage-took-a-checkpoint-from-before-a-drain.md)
 - [A save that hung after two messages was nobody's](a-shared-save-was-nobodys.md)
+- [A seat's URL was a private address, or that of the actor's old node](a-seats-url-was-wrong.md)
 - [A second `await` left the game's thread](a-second-await-left-the-games-thread.md)
 - [A second hang rewound a match, and held up drains](a-second-hang-rewound-a-match.md)
 - [A second join under the same number was told that messages had run which never did](a-second-join-got-old-acknowledgements.md)
@@ -305,6 +307,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A timer was late if its actor changed nodes and ran while all clocks were set back](a-timer-lost-its-actors-idle-time.md)
 - [A token in a hello escaped a renewal's checks](a-token-in-a-hello-escaped-the-checks.md)
 - [A token overtook a join that was asked for again](a-token-overtook-a-join-that-was-asked-for-again.md)
+- [A token that expired behind earlier messages closed a sound channel, and the actor didn't hear of it](a-token-expired-in-line.md)
 - [A token that no node could check kept a library from resuming](an-unchecked-token-blocked-a-resume.md)
 - [A token that the door had refused ended the session in the next drain](refused-token-ended-the-session.md)
 - [A token whose `exp` had a fraction was refused](an-expiry-with-a-fraction.md)
@@ -358,6 +361,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An etcd whose writes took over 0.7 s counted as down](slow-etcd.md)
 - [An excuse for unread confirmations had no end](an-excuse-for-unread-confirmations-had-no-end.md)
 - [An expired token brought a lost right back](an-expired-token-brought-a-right-back.md)
+- [An expired token kept its connection for good, and held a drain up](a-put-off-join-kept-a-trial-going.md)
 - [An expired token locked its owner out](an-expired-token-locked-its-owner-out.md)
 - [An export lost a NaN's sign](an-export-lost-a-nans-sign.md)
 - [An export or an import couldn't finish over a modest link](an-export-could-not-finish-over-a-modest-link.md)

@@ -790,6 +790,42 @@ fn a_digest_matches_only_a_session_whose_gateway_has_missed_nothing() {
 }
 
 #[test]
+fn a_session_ends_with_its_holders_outdated_claims_and_is_asked_for_after_anothers() {
+    use super::clients::session::Holder;
+    use crate::ids::{ActorId, NodeId, SessionId};
+    use crate::mail::*;
+
+    let (session, epoch) = (SessionId::of("ann", "phone"), Epoch { connection: 1, hops: 0 });
+    let holder = Holder { node: NodeId(2), epoch };
+    for via in [holder.node, NodeId(3)] {
+        let (node, attempt) = (&mut Node::new(), Attempt { connection: 1, time: WallTime(0) });
+        let (client, key) = Default::default();
+        letter_of(node, Input::Join { session, client, key, holder, attempt }, Vec::new());
+        let attach = SessionMail::Attach {
+            epoch: Epoch { hops: 1, ..epoch },
+            delivered: 0,
+            received: 0,
+            wanted: Wanted::UpTo(0),
+            is_in_doubt: false,
+            window: 1000,
+            bearer: Arc::new(Bearer { mark: node.setup.key.mark_of("admin"), ..Bearer::default() }),
+            expiry: Expiry::Final,
+            view: None,
+        };
+        let mail =
+            Mail::Session(session, node.actor.runtime.sessions.all[&session].binding, attach);
+        let envelope = Envelope { to: ActorId(1), via, generation: Generation(1), mail };
+        let report = &mut super::Report::default();
+        node.actor.receive(&node.setup, envelope, report);
+        let is_asked_for = report.outputs.iter().any(|it| {
+            matches!(it, Outgoing::ToGateway(to, Dispatch { news: News::Missed(..), .. }) if *to == holder.node)
+        });
+        let ends = node.actor.mailbox.has_news_or_leaves();
+        assert_eq!((ends, is_asked_for), (via == holder.node, via != holder.node));
+    }
+}
+
+#[test]
 fn calm_sweeps_that_are_added_late_age_an_actor_as_they_would_have_one_by_one() {
     use super::clients::session::Holder;
     use crate::ids::{NodeId, SessionId};

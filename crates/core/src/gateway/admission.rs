@@ -1,9 +1,10 @@
 //! Who may open a connection or a channel: the token and the subject's limits.
 //!
 //! Only what is new is refused. A socket that moves here and a channel that is resumed are taken
-//! whatever the limits say, so that no limit can hold up a drain or cost a message.
+//! whatever the limits say, so that no limit can hold up a drain or cost a message. A resume that
+//! the token doesn't cover is [withdrawn](super::withdrawal).
 
-use decant_wire::{Address, Binding, Channel, ClientFrame, Code, DoorFrame, Failure};
+use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
 
 use super::expiry::Standing;
 use super::flight::Flight;
@@ -11,7 +12,6 @@ use super::recall::Recall;
 use super::{Connection, Gateway, send};
 use crate::api::access::{Refused, SubjectId};
 use crate::api::operator::Notice;
-use crate::api::tuning::credit::PRICE_OF_OPENING;
 use crate::api::tuning::gateway::{BACKEND_CHANNELS, PLAYER_CHANNELS, PLAYER_JOINS, TRIAL};
 use crate::context::partition::Context;
 use crate::ids::ConnectionId;
@@ -85,12 +85,12 @@ impl Gateway {
             && (is_repeat
                 || connection.recall.is_some()
                 || connection.standing != Standing::Admitted);
-        let verdict =
-            if connection.grant.covers(actor) && connection.recall != Some(Recall::Stranger) {
-                check_room(cx, connection, binding.is_some())
-            } else {
-                Err(not_covered(cx, actor))
-            };
+        let may_open = binding.is_some() || connection.grant.covers(actor);
+        let verdict = if may_open && connection.recall != Some(Recall::Stranger) {
+            check_room(cx, connection, binding.is_some())
+        } else {
+            Err(not_covered(cx, actor))
+        };
         let verdict = verdict.and_then(|()| match binding {
             // It may repeat one that was admitted, and the renewal is only a round trip behind.
             None if awaits_renewal => Ok(()),
@@ -98,8 +98,7 @@ impl Gateway {
             Some(_) => Ok(()),
         });
         let Err(mut why) = verdict else { return true };
-        if let Some(binding) = binding {
-            self.dismiss_if_not_covered(cx, id, (channel, actor), binding);
+        if binding.is_some() {
             // Messages after `ack` may have run over the old connection. This is the only error
             // code that tells the client so.
             why.code = Code::Expired;
@@ -108,30 +107,6 @@ impl Gateway {
         }
         send(cx, id, DoorFrame::Closed { channel, ack, why });
         false
-    }
-
-    /// Ends a session whose client has come back with a token that no longer covers it. Its actor would keep its seat
-    /// until it expired. Anybody can make up such a resume, so it costs as much as any.
-    fn dismiss_if_not_covered(
-        &mut self,
-        cx: &mut Context,
-        id: ConnectionId,
-        (channel, actor): (Channel, &Address),
-        binding: Binding,
-    ) {
-        let connection = &self.connections[&id];
-        if !connection.grant.covers(actor)
-            && !connection.grant.has_expired(cx.now.wall)
-            && connection.pay_at_once(cx, &mut self.shared.credit, PRICE_OF_OPENING)
-        {
-            let session = (connection.session.with_channel(channel), binding);
-            self.shared.disconnect_notices.add_not_covered(
-                cx,
-                cx.outlook.address_key.id_of(actor),
-                session,
-                connection.epoch,
-            );
-        }
     }
 
     /// Gives the connection's joins that wait for a renewal the time of a trial.

@@ -57,19 +57,6 @@ impl DisconnectNotices {
         Self::of(cx, connection, true).into_iter().for_each(|it| self.insert(cx, it));
     }
 
-    /// The same for one session, which a connection with this epoch may not resume.
-    pub(super) fn add_not_covered(
-        &mut self,
-        cx: &mut Context,
-        actor: ActorId,
-        (session, binding): (SessionId, Binding),
-        epoch: Epoch,
-    ) {
-        let end = End::Dismiss { is_denied: true };
-        let notice = DisconnectNotice::new(cx, actor, Some(binding), (epoch, end));
-        self.insert(cx, (session, notice));
-    }
-
     /// Takes leave of the actor of a channel that was closed with this code, while its connection goes on.
     pub(super) fn add_closed(
         &mut self,

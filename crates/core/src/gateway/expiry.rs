@@ -5,6 +5,7 @@
 //! moment to name its channels, and is closed unless an actor knows one of them or it renews.
 //!
 //! A spare names no channel while its client waits for the old connection, so its trial goes on.
+//! So does that of a connection whose actors are slow to answer. Neither outlasts the token's time to resume, nor a drain.
 
 use std::collections::VecDeque;
 
@@ -80,24 +81,28 @@ impl Gateway {
             self.trials.pop_front();
             let connection = self.connections.get_mut(&id);
             let Some(connection) = connection.filter(|it| it.trial_ends == due) else { continue };
+            let may_go_on = !is_too_old(cx, &connection.grant) && !cx.outlook.is_leaving;
+            // No actor has heard of a join that is put off, and nothing else would end its wait.
+            let may_get_a_verdict = connection.channels.values().any(|it| !it.is_put_off());
             match connection.standing {
                 Standing::Admitted => {}
-                Standing::Spare if !is_too_old(cx, &connection.grant) && !cx.outlook.is_leaving => {
-                    self.begin_trial(cx, id);
-                }
-                // Its resumes may be on their way, so the client must not take this for final.
-                Standing::Idle | Standing::Spare => {
-                    let reason = "the token has expired, and no channel was resumed in time";
-                    let why = refusal(cx, Refused::ExpiredToken, Code::Unavailable, reason);
-                    self.fail(cx, id, why);
-                }
                 Standing::OnTrial | Standing::AwaitsVerdict if connection.channels.is_empty() => {
                     let why = expired(cx);
                     self.fail(cx, id, why);
                 }
-                Standing::OnTrial | Standing::AwaitsVerdict => {
+                Standing::Spare if may_go_on => self.begin_trial(cx, id),
+                Standing::OnTrial if may_get_a_verdict => {
                     connection.standing = Standing::AwaitsVerdict;
                     self.begin_trial(cx, id);
+                }
+                Standing::AwaitsVerdict if may_get_a_verdict && may_go_on => {
+                    self.begin_trial(cx, id);
+                }
+                // Its resumes may be on their way, so the client must not take this for final.
+                _ => {
+                    let reason = "the token has expired, and no channel was resumed in time";
+                    let why = refusal(cx, Refused::ExpiredToken, Code::Unavailable, reason);
+                    self.fail(cx, id, why);
                 }
             }
         }

@@ -330,7 +330,9 @@ impl Connection {
             && share <= pool_bytes(cx) / SUBJECTS_TO_FILL_POOL
             && state.unacked_bytes <= 2 * self.input.window
             && state.unpaid == 0;
-        cx.is_past(self.input.in_debt_until)
+        // Only its client can end the wait of a join that is put off, and could keep the credit for good.
+        !state.is_put_off()
+            && cx.is_past(self.input.in_debt_until)
             && !self.input.is_taken_back
             && (may_have_more || (share == 0 && state.unacked.is_empty()))
     }

@@ -19,7 +19,6 @@ use crate::driver::Action;
 use crate::encoding::{decode_from_peer, encode_for_peers};
 use crate::ids::{ConnectionId, NodeId};
 use crate::peer::partition::{Passage, Report};
-use crate::version::Version;
 
 #[derive(Default)]
 pub(super) struct Moving {
@@ -109,7 +108,7 @@ impl Gateway {
         connection.note_time_to_leave(cx);
         connection.drop_repeated_claims();
         connection.ages_of_joins().for_each(|age| age.count(cx, false));
-        encode_for_peers(&mut bytes, Version::OLDEST, &connection);
+        encode_for_peers(&mut bytes, cx.outlook.version, &connection);
         Some(bytes.into())
     }
 

@@ -4,6 +4,9 @@
 //!
 //! A renewal counts in order with each channel's messages. A channel keeps its older bearer until the messages
 //! from before have run, and its later messages wait for that. If the claims are the same, nothing waits.
+//!
+//! An actor takes no new claims from an expired token. But a token counts as it was when its channel got it. So if it
+//! has expired only while it waited for its turn, the gateway answers the actor's refusal by vouching for it.
 
 use std::sync::Arc;
 
@@ -12,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::admission::{expired, refusal};
-use super::channel::ChannelState;
+use super::channel::{ChannelState, Stage};
 use super::expiry::Standing;
 use super::recall::Recall;
 use super::watchlist::Watchlist;
@@ -20,12 +23,14 @@ use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
 use crate::api::client::{ClientAction, Grant, Recalled};
 use crate::api::trust::KeyName;
-use crate::api::tuning::gateway::{FIRST_REMINDER, OLDER_BEARER_BYTES, REMINDER_PAUSES};
+use crate::api::tuning::gateway::{FIRST_REMINDER, OLDER_BEARER_BYTES, REMINDER_PAUSES, TRIAL};
+use crate::api::tuning::liveness::TICK;
 use crate::context::partition::Context;
 use crate::driver::Action;
-use crate::ids::ConnectionId;
-use crate::mail::Bearer;
+use crate::ids::{ClaimsMark, ConnectionId};
+use crate::mail::{Bearer, Epoch, Expiry};
 use crate::time::WallTime;
+use crate::version::Since;
 
 /// What a channel's messages up to `upto` run under.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,6 +39,7 @@ pub(super) struct OlderBearer {
     pub(super) bearer: Option<Arc<Bearer>>,
     /// It is the highest number if the next token doesn't cover the actor, which must never see that one's claims.
     pub(super) upto: u64,
+    /// Whether its token had expired before the channel got it.
     pub(super) had_expired: bool,
 }
 
@@ -178,6 +184,11 @@ impl Connection {
         };
         let mut kept: usize = self.older_bearers().map(|it| size(it)).sum();
         for state in self.channels.values_mut() {
+            let had_expired = had_expired && state.came_in_time.get().is_none();
+            if old.mark != self.bearer.mark {
+                state.came_in_time = Since::default();
+            }
+            state.note_token(cx, &self.grant);
             let upto = match self.grant.covers(&state.address) {
                 true if old.mark == self.bearer.mark => continue,
                 true => state.last_made(),
@@ -224,25 +235,59 @@ impl Connection {
             }
         }
     }
-
-    /// These channels take no more messages. They close once the earlier ones have run, and behind their
-    /// answers, so that the client learns exactly which those are.
-    fn leave_what_is_not_covered(
-        &mut self,
-        cx: &mut Context,
-        id: ConnectionId,
-        watched: &mut Watchlist,
-    ) {
-        let mut withdrawn = Vec::new();
-        for (channel, state) in &mut self.channels {
-            state.is_withdrawn |= !self.grant.covers(&state.address);
-            withdrawn.extend(state.is_withdrawn.then_some(*channel));
-        }
-        withdrawn.into_iter().for_each(|channel| self.leave(cx, id, channel, watched));
-    }
 }
 
 impl ChannelState {
+    /// Notes that its newest claims come with this token.
+    pub(super) fn note_token(&mut self, cx: &Context, grant: &Grant) {
+        if !grant.has_expired(cx.now.wall) {
+            self.came_in_time = Since::new(cx.outlook.version, ());
+        }
+    }
+
+    /// Whether the bearer that is due had a good token when the channel got it.
+    fn has_timely_bearer(&self) -> bool {
+        match self.older_bearers.iter().find(|it| it.bearer.is_some()) {
+            Some(due) => !due.had_expired,
+            None => self.came_in_time.get().is_some(),
+        }
+    }
+
+    /// What its next attach or inquiry says of its token.
+    pub(super) fn take_expiry(&mut self) -> Expiry {
+        let (is_bound, mark) = (matches!(self.stage, Stage::Bound(_)), self.bearer.mark);
+        if !self.has_expired_token {
+            Expiry::Valid
+        } else if self.speaks_for_nobody() {
+            if is_bound { Expiry::Renewable } else { Expiry::Final }
+        } else if is_bound && self.has_timely_bearer() {
+            // Otherwise the session would count against its subject, as a good token's does.
+            let is_refused = self.refused_claims.take() == Some(mark);
+            if is_refused { Expiry::Valid } else { Expiry::Renewable }
+        } else if TICK * self.silent_ticks < TRIAL {
+            Expiry::Renewable
+        } else {
+            Expiry::Final
+        }
+    }
+
+    /// Its actor has an open session with other claims, and won't take these from an expired token.
+    pub(super) fn handle_refused_claims(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        mark: ClaimsMark,
+    ) {
+        self.refused_claims = Some(mark);
+        if mark == self.bearer.mark && self.speaks_for_nobody() {
+            self.leaving = true;
+            self.leave_if_done(cx);
+        } else if mark == self.bearer.mark && self.has_timely_bearer() {
+            self.attach(cx, epoch);
+            self.flight.begin_probe();
+        }
+    }
+
     /// Makes its messages up to this one void, as far as no older bearer has them.
     pub(super) fn void(&mut self, upto: u64) {
         // The highest number would never be outlived.

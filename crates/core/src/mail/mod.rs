@@ -137,7 +137,7 @@ pub(crate) enum SessionMail {
     /// The holder with this epoch has ended the client's channel for good. A later holder may have another.
     Dismiss {
         epoch: Epoch,
-        /// Whether a ban, a revoked key or a narrower token has ended it, and not its client.
+        /// Whether a ban or a revoked key has ended it, and not its client.
         is_denied: bool,
     },
     /// The holder with this epoch has closed the channel, because the actor was halted.

@@ -123,6 +123,7 @@ impl Partitions {
             has_the_time: cx.clock.is_set(),
             reaches_directory: cx.view.reachable,
             address_key: cx.view.address_key(),
+            version: cx.view.version(),
             longest_session_timeout: cx.longest_session_timeout(),
         };
         if self.outlook.as_ref() != Some(&outlook) {

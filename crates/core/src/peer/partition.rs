@@ -19,6 +19,7 @@ use crate::ids::{ActorId, AddressKey, ConnectionId, NodeId, Range, SessionId};
 use crate::mail::Dispatch;
 use crate::mail::resend::Silence;
 use crate::queue::Chunks;
+use crate::version::Version;
 
 /// What the control loop has for one partition after a pass.
 #[derive(Debug, Default)]
@@ -88,6 +89,7 @@ pub(crate) struct Outlook {
     pub(crate) has_the_time: bool,
     pub(crate) reaches_directory: bool,
     pub(crate) address_key: AddressKey,
+    pub(crate) version: Version,
     pub(crate) longest_session_timeout: Duration,
 }
 

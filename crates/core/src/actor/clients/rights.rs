@@ -14,10 +14,12 @@ use decant_wire::{Code, Failure};
 use serde::{Deserialize, Serialize};
 
 use super::session::Session;
-use crate::actor::Setup;
+use super::sessions::Sessions;
+use crate::actor::turns::turn::Input;
+use crate::actor::{Actor, Report, Setup};
 use crate::api::trust::KeyName;
 use crate::ids::ClaimsMark;
-use crate::mail::{Bearer, Expiry, Mail, SessionMail};
+use crate::mail::{Bearer, Envelope, Expiry, Mail, News, SessionMail};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(in crate::actor) struct Rights {
@@ -74,6 +76,29 @@ impl Session {
     }
 }
 
+impl Actor {
+    /// Sees to the session, if this mail was refused for [`outdated_claims`]. That has closed its sender's channel.
+    pub(in crate::actor) fn follow_outdated_claims(
+        &mut self,
+        Envelope { to, via, mail, .. }: &Envelope,
+        report: &mut Report,
+    ) {
+        let Mail::Session(id, binding, SessionMail::Attach { epoch, .. }) = *mail else { return };
+        let Sessions { all, feed, .. } = &self.runtime.sessions;
+        let Some(session) = all.get(&id).filter(|it| it.binding == binding) else { return };
+        if self.halt().is_some() || session.expiry_of_change(mail) != Some(Expiry::Final) {
+            return;
+        }
+        let holder = session.holder;
+        if (holder.node, holder.epoch.connection) == (*via, epoch.connection) {
+            self.mailbox.take_findings(vec![Input::Leave { session: id, why: outdated_claims() }]);
+        } else {
+            // An expired token must end no session that is in other hands. Its holder knows whether it is.
+            session.tell(feed, News::Missed(*to, holder.epoch), &mut report.outputs);
+        }
+    }
+}
+
 /// A session with this reason is closed behind its deliveries.
 pub(in crate::actor) fn withdrawn() -> Failure {
     Failure::new(Code::Left, "the client's new token doesn't cover this actor")
@@ -85,9 +110,7 @@ pub(in crate::actor) fn revoked() -> Failure {
 }
 
 pub(in crate::actor) fn shut_out() -> Failure {
-    let reason = "the client was banned, or the key of its token was revoked, \
-                  or it came back with a token that doesn't cover this actor";
-    Failure::new(Code::Denied, reason)
+    Failure::new(Code::Denied, "the client was banned, or the key of its token was revoked")
 }
 
 pub(in crate::actor) fn outdated_claims() -> Failure {

@@ -277,7 +277,7 @@ impl Actor {
         report: &mut Report,
     ) {
         if !self.takes(setup, &envelope, report) {
-            return;
+            return self.follow_outdated_claims(&envelope, report);
         }
         let Envelope { via, mail, .. } = envelope;
         let (letters, mut post) = self.runtime.post(setup.key, &mut report.outputs);

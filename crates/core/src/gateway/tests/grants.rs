@@ -15,7 +15,7 @@ fn library(has_expired: bool) -> Cramped {
 }
 
 impl Cramped {
-    fn want(&mut self, number: u32, upto: u64, bytes: u32) {
+    pub(super) fn want(&mut self, number: u32, upto: u64, bytes: u32) {
         self.handle(ClientEvent::Frame(ClientFrame::Want {
             channel: Channel(number),
             upto,
@@ -58,6 +58,7 @@ impl Cramped {
                 }
                 SessionMail::Attach { bearer, .. } => Some(format!("expired[{}]", bearer.claims)),
                 SessionMail::Send { seq, .. } => Some(seq.to_string()),
+                SessionMail::Withdraw => Some("withdraw".into()),
                 _ => None,
             }
         });

@@ -1,5 +1,7 @@
 //! A message runs under the token that it was made under, or never.
 
+use std::time::Duration;
+
 use super::*;
 use crate::api::client::Recalled;
 
@@ -29,7 +31,24 @@ impl Cramped {
         (0..2).for_each(|_| self.tell(1));
     }
 
-    fn ask_for_joins_again(&mut self) {
+    fn hear(&mut self, news: News) {
+        let session = self.connection().session.with_channel(Channel(1));
+        let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
+        self.gateway.handle_dispatch(&mut self.cx, Dispatch { to: vec![receipt], news });
+    }
+
+    fn refuse_claims(&mut self) {
+        self.hear(News::OtherClaims(self.connection().channels[&Channel(1)].bearer.mark));
+    }
+
+    pub(super) fn wait(&mut self, seconds: u64) {
+        for _ in 0..Duration::from_secs(seconds).div_duration_f32(TICK) as u32 {
+            self.cx.begin_pass(Now { instant: self.cx.after(TICK), wall: self.cx.now.wall + TICK });
+            self.gateway.tick(&mut self.cx);
+        }
+    }
+
+    pub(super) fn ask_for_joins_again(&mut self) {
         self.gateway.connections.get_mut(&Self::ID).unwrap().joins_sent_after = None;
     }
 
@@ -43,15 +62,60 @@ impl Cramped {
 fn an_actor_hears_that_a_client_has_come_back_with_a_token_that_no_longer_covers_it() {
     for has_expired in [false, true] {
         let mut it = Cramped::with(Config::default(), has_expired, false);
-        it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant.actors = vec!["hall/*".into()];
+        it.good.actors = vec!["hall/*".into()];
+        let grant = &mut it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant;
+        (grant.actors, grant.claims) = (it.good.actors.clone(), "secret".into());
         it.resume(1);
-        let is_dismissed = std::iter::from_fn(|| it.cx.poll_action()).any(|action| {
-            let Action::Send { message, .. } = action else { return false };
-            let Traffic::ToActor(envelope) = message.0 else { return false };
-            matches!(envelope.mail, Mail::Session(.., SessionMail::Dismiss { is_denied: true, .. }))
-        });
-        assert_eq!(is_dismissed, !has_expired);
+        it.tell(1);
+        assert_eq!(it.mail(), "", "a made-up session must wake no sleeper, and end nothing");
+        it.hear(News::Reattach);
+        it.renew("secret too");
+        it.wait(10);
+        it.mail();
+        it.refuse_claims();
+        it.gateway.reroute(&mut it.cx, Range::ALL);
+        assert_eq!(it.mail(), "withdraw expired[] withdraw");
     }
+}
+
+#[test]
+fn claims_that_came_in_time_reach_their_actor_however_long_they_wait() {
+    for (moves, is_renewed_again) in [(false, false), (true, false), (true, true)] {
+        let mut it = Cramped::roomy();
+        it.resume(1);
+        it.answer_attach(0);
+        it.tell(1);
+        let expires = it.cx.now.wall + Duration::from_secs(1);
+        it.handle(ClientEvent::Renewal(Ok(Grant { expires, ..it.with_claims("gold") })));
+        it.tell(1);
+        it.wait(20);
+        if is_renewed_again {
+            it.renew("later");
+        }
+        if moves {
+            let exported = it.gateway.export(&it.cx, Cramped::ID).unwrap();
+            it.gateway.import(&mut it.cx, Cramped::ID, &exported);
+        }
+        it.answer_attach(1);
+        it.acknowledge(1, 1);
+        it.wait(20);
+        it.mail();
+        it.refuse_claims();
+        it.answer_attach(1);
+        assert_eq!(it.mail(), "[gold] 2");
+    }
+}
+
+#[test]
+fn claims_that_come_late_get_no_credit_for_those_before_them() {
+    let mut it = Cramped::with(Config::default(), true, false);
+    it.recall(Recalled::Genuine(it.with_claims("player")));
+    it.resume(1);
+    it.answer_attach(0);
+    it.recall(Recalled::Own);
+    assert_eq!(it.mail(), "[player] expired[]");
+    it.refuse_claims();
+    assert_eq!(it.mail(), "");
 }
 
 #[test]
@@ -179,10 +243,7 @@ fn only_its_actors_word_makes_the_messages_of_an_expired_token_void() {
         it.resume_under(Recalled::Genuine(Grant { expires: WallTime(0), ..it.with_claims("old") }));
         it.acknowledge(1, 0);
         if is_refused {
-            let state = &it.connection().channels[&Channel(1)];
-            let (session, news) = (state.session, News::OtherClaims(state.bearer.mark));
-            let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
-            it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+            it.refuse_claims();
         }
         for _ in 0..40 {
             let instant = it.cx.after(TICK);
