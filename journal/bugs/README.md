@@ -536,6 +536,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [SIGTERM exited with 0 before a node had joined](sigterm-before-joining.md)
 - [Several plain clients made a short drain late](many-clients-made-a-short-drain-late.md)
 - [Shards didn't even out while two nodes had lost each other](shards-stayed-uneven-across-a-cut.md)
+- [Shorter heartbeats began up to 24 s late](shorter-heartbeats-began-late.md)
 - [Slow objects stayed unreadable beside quick ones](quick-answers-took-the-patience-from-slow-ones.md)
 - [Small objects were merged for ever](merged-for-ever.md)
 - [Small states were replayed, and ran all of replay's risks for nothing](small-states-were-replayed.md)

@@ -122,3 +122,11 @@ fn a_watched_client_gets_its_heartbeat_with_its_ping() {
     // A watch goes by the real clock, so its ping is due at once.
     assert_eq!(scene.heartbeats_in(100), [1]);
 }
+
+#[test]
+fn a_shorter_interval_counts_at_once() {
+    let mut scene = Scene::new();
+    scene.edge.start_heartbeats(scene.id, Duration::from_secs(20));
+    scene.edge.start_heartbeats(scene.id, INTERVAL);
+    assert_eq!(scene.heartbeats_in(60), [24, 48]);
+}

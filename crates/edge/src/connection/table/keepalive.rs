@@ -52,7 +52,8 @@ impl Table {
     pub(crate) fn start_heartbeats(&mut self, id: ConnectionId, interval: Duration) -> bool {
         let connection = find(&mut self.slots, id).filter(|_| interval >= SHORTEST_INTERVAL);
         let Some(connection) = connection else { return false };
-        if connection.keepalive.interval.replace(interval.min(LONGEST_IDLE)).is_none() {
+        let interval = interval.min(LONGEST_IDLE);
+        if connection.keepalive.interval.replace(interval).is_none_or(|old| interval < old) {
             self.plan_keepalive(id, self.last_flush);
         }
         true
