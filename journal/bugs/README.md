@@ -230,6 +230,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A recovery ignored the one sound replica](last-replica-is-ignored.md)
 - [A recovery never ended if one actor's turns took over 10 s to log](long-tail-is-never-recovered.md)
 - [A recovery waited for ever for the last node of the dead one's build](a-recovery-waited-for-the-last-of-a-build.md)
+- [A refused caller got a reset in a drain, and not its 403](a-refused-caller-got-a-reset-in-a-drain.md)
 - [A release could change an `Opaque` unnoticed](an-opaque-took-a-variant-for-another.md)
 - [A release that dropped a kind hung its roll](a-dropped-kind-hung-its-roll.md)
 - [A removed replica counted as alive](a-removed-replica-counted-as-alive.md)

@@ -542,3 +542,18 @@ fn a_door_that_closes_says_whom_it_leaves_behind() {
     assert!(matches!(a.0.next(), EdgeEvent::LeftBehind(id) if id == connection));
     assert!(matches!(a.0.next(), EdgeEvent::Closed(id) if id == connection));
 }
+
+#[test]
+fn a_door_waits_for_a_refused_caller_that_has_yet_to_hang_up() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let (mut caller, id) = a.0.call(DOOR);
+    a.divert_to(&b);
+    a.0.with(move |edge| edge.send(id, Kind::Http, b"no"));
+    a.0.with(move |edge| edge.close(id));
+    caller.read_to_end(&mut Vec::new()).unwrap();
+    caller.write_all(b"the rest of its body").unwrap();
+    assert!(matches!(a.send_batch(&b), (0, 1..)), "the door would leave");
+    a.release(&b);
+    drop(caller);
+    assert_eq!(a.finish_move(&b), 0);
+}

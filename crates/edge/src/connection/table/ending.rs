@@ -29,10 +29,11 @@ const PONG_BYTES: RangeInclusive<usize> = 1..=32 << 10;
 const RESPONSE_LOOKS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(250));
 
 impl Connection {
-    /// Whether it is closed, and its client has all its output.
+    /// Whether it is closed, and its client has all its output. A caller may still be sending, and a reset would
+    /// take its unread response from it.
     #[cfg(linux)]
     pub(super) fn has_said_all(&self) -> bool {
-        self.stage == Stage::Closing && self.undelivered_bytes() == 0
+        self.stage == Stage::Closing && self.undelivered_bytes() == 0 && !self.was_a_call
     }
 }
 
