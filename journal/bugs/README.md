@@ -456,6 +456,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Letters that came back filled a node](letters-that-came-back-filled-a-node.md)
 - [Letters waited eight seconds, since the call for them was lost](a-lost-call-back-delayed-letters.md)
 - [Letters waited for an actor that had gone on](letters-waited-for-an-actor-that-had-gone-on.md)
+- [Libraries never left two nodes that were cut off together](two-cut-off-nodes-kept-their-clients.md)
 - [Mail between two nodes that had lost only each other waited for ever](two-nodes-cut.md)
 - [Mail for a node that had died long ago kept a roll from beginning](mail-for-a-forgotten-node.md)
 - [Many deletions at once skipped `on_delete`](many-deletions-skipped-their-last-turns.md)

@@ -106,6 +106,8 @@ pub(crate) struct Liveness {
     ticks: u32,
     /// The ticks since a message came from any peer.
     lonely_ticks: u32,
+    /// The ticks since it had its lease or the directory.
+    powerless_ticks: u32,
     /// What its own gossip say.
     pub(crate) is_hindered: bool,
     knows_old_checkpoint: bool,
@@ -257,9 +259,10 @@ impl Liveness {
         self.watches.get(&node)?.alive_at
     }
 
-    /// Whether every peer has been silent for so long that they may have given this node up.
+    /// Whether it has been cut off for so long that the others may have given it up. The peers that it still
+    /// hears may be cut off with it.
     pub(crate) fn is_isolated(&self, cx: &Context) -> bool {
-        TICK * self.lonely_ticks >= cx.config.failure_timeout
+        TICK * self.lonely_ticks.max(self.powerless_ticks) >= cx.config.failure_timeout
     }
 
     /// What `node` has said of whether it reaches the directory. Only its watchers know.
@@ -348,6 +351,8 @@ impl Liveness {
         self.ticks_without_news += 1;
         self.ticks += 1;
         self.lonely_ticks += 1;
+        self.powerless_ticks =
+            if has_lease || cx.view.reachable { 0 } else { self.powerless_ticks + 1 };
         (self.has_lease, self.needs_lease) = (has_lease, needs_lease);
         self.refusals.retain(|_, at| !cx.is_past(*at + PING_COUNTS_FOR));
         for (&node, watch) in &mut self.watches {

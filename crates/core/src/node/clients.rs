@@ -46,7 +46,7 @@ impl Node {
         self.membership.is_joined() && !self.placement.drain.is_over() && !self.is_last_call()
     }
 
-    /// Whether the node is cut off from its peers. It can then do nothing for its clients, who
+    /// Whether the node is cut off from the cluster, alone or with a few others. It can then do nothing for its clients, who
     /// can't tell, since it still answers their pings.
     pub(super) fn is_stranded(&self) -> bool {
         self.liveness.is_isolated(&self.cx) && !self.log.has_lease(&self.cx)

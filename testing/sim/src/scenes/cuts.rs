@@ -851,3 +851,30 @@ fn lose_a_slow_directory_at_a_claim(hosts: &[usize]) {
     };
     tell_with(|_| {}, story);
 }
+
+#[test]
+fn two_nodes_that_are_cut_off_together_send_their_clients_away_and_are_not_ready() {
+    tell_with(
+        |plan| plan.nodes = 7,
+        |world| {
+            world.place(SAVED, 0)?;
+            let seats = (0..20).map(|_| world.sit(SAVED)).collect::<Result<Vec<_>, _>>()?;
+            let gateway = seats.iter().filter_map(|it| world.gateway_of(it.player)).max();
+            let first = gateway.expect("they are connected");
+            // Neither is a replica of the other.
+            let second = world.ring_after(first)[2..4].iter().copied().find(|it| *it != 0);
+            let lost = [first, second.expect("only one is the room's")];
+            for host in lost {
+                world.cut_directory(host, world.now() + HOUR);
+                (0..7).filter(|it| !lost.contains(it)).for_each(|other| world.part(host, other));
+            }
+            world.run_for(10 * SECOND)?;
+            let is_lost =
+                |it: &&Seat| world.gateway_of(it.player).is_none_or(|it| lost.contains(&it));
+            let left = seats.iter().filter(is_lost).count();
+            ensure!(left == 0, Progress, "{left} clients are still at {lost:?}");
+            ensure!(!world.status(first)?.ready, Progress, "n{first} says that it is ready");
+            Ok(())
+        },
+    );
+}
