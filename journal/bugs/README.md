@@ -441,6 +441,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Full windows made a door unmovable](full-windows-made-a-door-unmovable.md)
 - [Garbage stayed while some nodes lacked the directory or the store](garbage-stayed-beside-a-node-without-the-directory.md)
 - [HAProxy goes on dialling a frozen node](haproxy-dials-a-frozen-node.md)
+- [Handovers to seats used up a player's sessions](handovers-used-up-a-players-sessions.md)
 - [Idle nodes each zeroed 8 MB just after their start](idle-nodes-zeroed-spare-files.md)
 - [In C#, a loading screen ended a new session](loading-screen.md)
 - [In TypeScript, a new token overtook the tells before it](a-token-overtook-the-tells-before-it.md)

@@ -159,6 +159,11 @@ impl Gateway {
         }
         let (subject, most) =
             (SubjectId::of(&grant.subject), cx.config.access.of(grant.backend).sessions);
+        if self.subjects.dropped_sessions(subject) > 0
+            && self.connections[&id].pay_at_once(cx, &mut self.shared.credit, 1)
+        {
+            self.subjects.inquire_after_dropped(cx, subject);
+        }
         let connections = self.subjects.connections(subject).iter().map(|id| &self.connections[id]);
         // Whoever holds an old token must not use up the sessions of a good one.
         let current = connections.filter(|it| !it.grant.has_expired(cx.now.wall));

@@ -127,7 +127,7 @@ pub(crate) enum SessionMail {
         has_expired_token: bool,
     },
     Received(u64),
-    /// Asks whether the session exists, and wakes no sleeper for an expired token. [`News::Reattach`] says yes.
+    /// Asks whether the session exists, and wakes no sleeper for an expired token. [`News::Reattach`] says yes, and [`News::Closed`] no.
     Inquire(Expiry),
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),

@@ -159,6 +159,11 @@ impl Session {
         if let Acquaintance::Closed(why) = &self.acquaintance { Some(why) } else { None }
     }
 
+    /// Why it is closed, if its client has left it.
+    pub(in crate::actor) fn departure(&self) -> Option<Failure> {
+        self.closed().filter(|why| why.code == Code::Left).cloned()
+    }
+
     /// Whether it is closed, and nothing is kept for its client. That lasts, since a closed session gets nothing more.
     pub(in crate::actor) fn has_departed(&self) -> bool {
         !self.is_open() && self.deferred == 0 && self.unread.is_over()

@@ -439,7 +439,8 @@ impl Actor {
             SessionMail::Received(_) => {}
             SessionMail::Forget => sessions.with(id, |session, _| session.release(setup, via)),
             SessionMail::Inquire(_) => sessions.with(id, |session, feed| {
-                report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));
+                let news = session.departure().map_or(News::Reattach, News::Closed);
+                report.outputs.push(Outgoing::news(via, session.receipt(feed), news));
             }),
             SessionMail::Away(epoch) | SessionMail::MayBeAway(epoch) => {
                 sessions.with(id, |session, feed| {
