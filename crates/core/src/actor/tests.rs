@@ -826,6 +826,33 @@ fn a_session_ends_with_its_holders_outdated_claims_and_is_asked_for_after_anothe
 }
 
 #[test]
+fn after_a_restore_sessions_are_listed_as_the_last_hooks_have_told() {
+    use super::clients::roster::RosterAt;
+    use super::clients::session::Holder;
+    use crate::api::client::Presence;
+    use crate::api::game::Roster;
+    use crate::ids::{NodeId, SessionId};
+    use crate::mail::{Attempt, Epoch};
+
+    let mut node = Node::restored(Snapshot { state: "a".into(), ..Node::new().snapshot() });
+    let [ann, bob] = ["ann", "bob"].map(|name| SessionId::of(name, "phone"));
+    for session in [ann, bob] {
+        let holder = Holder { node: NodeId(2), epoch: Epoch { connection: 1, hops: 0 } };
+        let ((client, key), attempt) =
+            (Default::default(), Attempt { connection: 1, time: WallTime(0) });
+        letter_of(&mut node, Input::Join { session, client, key, holder, attempt }, Vec::new());
+    }
+    letter_of(&mut node, Input::Away(bob), Vec::new());
+    node.follow(&[&super::interruption()]).unwrap();
+
+    let roster = RosterAt { runtime: &node.actor.runtime, group: &[], call: Call::Delete };
+    let presence_of = |id| roster.list().iter().find(|it| it.id == id).map(|it| it.presence);
+    assert_eq!([ann, bob].map(presence_of), [Some(Presence::Present), Some(Presence::Away)]);
+    let inputs = inputs_of(&Box::new(visit_of(node)).run(&mut Unwatched, None));
+    assert!(matches!(inputs[..], [Input::Leave { .. }, ..]), "{inputs:?}");
+}
+
+#[test]
 fn calm_sweeps_that_are_added_late_age_an_actor_as_they_would_have_one_by_one() {
     use super::clients::session::Holder;
     use crate::ids::{NodeId, SessionId};

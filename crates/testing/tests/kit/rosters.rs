@@ -8,6 +8,7 @@ use decant_testing::World;
 #[derive(Default)]
 struct Hall<const IS_CREATED: bool> {
     seen: Vec<String>,
+    listed_at_the_start: Option<u64>,
     sizes: Gathering<Option<u64>>,
     gathered: Vec<Vec<Option<u64>>>,
 }
@@ -49,6 +50,10 @@ impl<const IS_CREATED: bool> Actor for Hall<IS_CREATED> {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Look>().internal::<Size>().internal::<Survey>().answer::<Size>();
+    }
+
+    fn on_start(&mut self, cx: &mut Context<Self>) {
+        self.listed_at_the_start = Some(cx.sessions().len() as u64);
     }
 
     fn on_join(&mut self, _: SessionId, _: &Client, cx: &mut Context<Self>) {
@@ -113,6 +118,18 @@ fn each_turn_lists_the_sessions_as_its_hooks_have_told_them() {
     world.ask_as_actor(&hall, Look { kick: false }).unwrap();
     let seen = ["ann", "ann bob", "ann bob?", "ann bob!", "ann bob", "ann", "", ""];
     assert_eq!(world.state(&hall).unwrap().seen, seen);
+}
+
+#[test]
+fn the_session_that_starts_an_actor_is_not_listed_in_on_start() {
+    let (mut world, hall) = (World::new(Game::new(1).actor::<Hall<false>>()), Hall::<false>::at(1));
+    let _ann = world.join(&hall, "ann").unwrap();
+    assert_eq!(world.state(&hall).unwrap().listed_at_the_start, Some(0), "by a join");
+
+    let (mut world, hall) = (World::new(Game::new(1).actor::<Hall<true>>()), Hall::<true>::at(1));
+    let bob = world.join(&hall, "bob").unwrap();
+    world.ask(&bob, Look { kick: false }).unwrap();
+    assert_eq!(world.state(&hall).unwrap().listed_at_the_start, Some(0), "by a message");
 }
 
 #[test]

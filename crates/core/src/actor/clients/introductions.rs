@@ -15,6 +15,7 @@ use super::presence::Attendance;
 use super::roster::RosterAt;
 use super::session::Session;
 use super::sessions::Sessions;
+use crate::actor::image::interruption::VOID;
 use crate::actor::image::runtime_state::RuntimeState;
 use crate::actor::image::state::{Culprit, State};
 use crate::actor::turns::run::Run;
@@ -85,7 +86,10 @@ impl Session {
     /// The call that the game is owed, if there is one.
     pub(in crate::actor) fn introduction(&self, session: SessionId) -> Option<Call<'_>> {
         let join = self.is_early().then_some(Call::Join { session, client: &self.client });
-        join.or_else(|| self.call_towards(session, self.presence()))
+        // One from before an interruption is only left to leave.
+        join.or_else(|| {
+            self.call_towards(session, self.presence()).filter(|_| self.binding != VOID)
+        })
     }
 
     /// Applies a change of its client's presence. A game that was mistaken may be right again.
@@ -95,6 +99,13 @@ impl Session {
         if let Some(belief) = belief {
             self.set_belief(if was_mistaken { belief } else { self.presence() });
         }
+    }
+
+    /// Changes its client's presence, and leaves the game's belief as it is.
+    pub(in crate::actor) fn set_attendance_untold(&mut self, attendance: Attendance) {
+        let belief = self.belief();
+        self.attendance = attendance;
+        belief.into_iter().for_each(|belief| self.set_belief(belief));
     }
 
     /// Notes that the game has had its join, and so takes its client for present.

@@ -48,7 +48,7 @@ impl RuntimeState {
         for session in self.sessions.all.values_mut() {
             session.binding = VOID;
             if session.is_open() {
-                session.attendance = Attendance::Away(AWAY_FOR_GOOD);
+                session.set_attendance_untold(Attendance::Away(AWAY_FOR_GOOD));
             }
         }
     }
