@@ -1,4 +1,4 @@
-//! The awake groups that prefer a pool, as a sweep has found them.
+//! The groups whose anchors are awake and prefer a pool, as a sweep has found them.
 
 use decant_wire::Address;
 
@@ -16,15 +16,17 @@ pub(crate) struct Wish {
     pub(crate) lasting: u64,
 }
 
-/// In the order of their ids, each with an actor of it, and whether it is lasting.
+/// In the order of their ids, each with its anchor, and whether it is lasting.
 #[derive(Debug, Default)]
 pub(crate) struct Wishes(Vec<(ActorId, Pool, bool)>);
 
 impl Wishes {
-    /// Adds an actor whose id is above all so far.
+    /// Adds an actor whose id is above all so far. A member counts for nothing, since a player may start its own beside
+    /// any number of anchors, also those that don't exist.
     pub(super) fn push(&mut self, id: ActorId, actor: &Address, all: &Preferences, last: &Self) {
         let group = Range::group(id);
         if let Some(pool) = all.of(actor)
+            && !actor.is_member()
             && self.0.last().is_none_or(|it| !group.contains(it.0))
         {
             self.0.push((id, pool.clone(), !last.slice(group).is_empty()));

@@ -1,6 +1,6 @@
 //! Sends awake groups to the pools that they prefer, and evens out their numbers within a pool.
 //!
-//! A pool without room is simply not given them, so they run on where they are. Once nobody in a group is awake,
+//! A pool without room is simply not given them, so they run on where they are. Once a group's anchor sleeps or has ended,
 //! `balance` sends its shard back as a stray, and merges it.
 
 use super::{Choice, relieves};

@@ -329,3 +329,22 @@ fn matches_that_come_and_go_between_drains_leave_no_shards_behind() {
         Ok(())
     });
 }
+
+#[test]
+fn a_member_takes_a_place_in_a_pool_only_beside_an_anchor_that_is_awake() {
+    const ANCHOR: u32 = crate::game::GROUPED + 8;
+    let adjust = |plan: &mut Plan| {
+        with_pool(plan);
+        plan.has_groups = true;
+    };
+    tell_balanced(adjust, |world| {
+        assert_eq!(address(ANCHOR).kind(), "match");
+        world.sit(ANCHOR + 1)?;
+        world.run_for(10 * SECOND)?;
+        ensure!(!BIG.contains(&world.owner(ANCHOR)?), Groups, "a lone member is in the pool");
+        world.sit(ANCHOR)?;
+        world.run_for(10 * SECOND)?;
+        ensure!(BIG.contains(&world.owner(ANCHOR + 1)?), Groups, "the group is outside its pool");
+        Ok(())
+    });
+}
