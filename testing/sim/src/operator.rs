@@ -220,9 +220,13 @@ impl World {
             }
             (Command::Where(_), Ok(Reply::Locations(found))) => self.operator.locations = found,
             (Command::Move { .. }, Ok(Reply::Locations(found))) => self.operator.moved = found,
-            (Command::ShowActor(_) | Command::Treat(..) | Command::Ordered(..), reply) => {
-                self.operator.shown = Some(reply)
-            }
+            (
+                Command::ListActors(_)
+                | Command::ShowActor(_)
+                | Command::Treat(..)
+                | Command::Ordered(..),
+                reply,
+            ) => self.operator.shown = Some(reply),
             (Command::Find(query), reply) => return self.hear_found(ticket, query, reply),
             (_, Ok(Reply::Loss(loss))) => self.operator.loss = Some(loss),
             (_, Ok(Reply::Backup(status))) => self.hear_backup(status),

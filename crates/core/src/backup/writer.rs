@@ -16,9 +16,11 @@ use crate::encoding::{Rope, encode_into};
 use crate::jobs::{BackupSoFar, JobResult};
 use crate::log::{INDEX_SEAL, Record};
 use crate::object_layout::{Image, Item, Object, ObjectId, Packer, Parcel, Sleep, Wake};
+use crate::version::Version;
 
 pub(super) struct Writer {
     url: String,
+    version: Version,
     pub(super) batches: Batches,
     /// Absent while the `job` has it.
     packed: Option<BackupSoFar>,
@@ -36,6 +38,7 @@ impl Writer {
         let part = Part { prefix: key[..key.len() - 1].into(), ..Part::default() };
         Self {
             url,
+            version: cx.view.version(),
             batches,
             packed: Some(BackupSoFar {
                 index,
@@ -74,9 +77,9 @@ impl Writer {
         } else if let Some((batch, left)) = self.batches.take() {
             self.is_last_batch = left.is_empty();
             let packed = self.packed.take()?;
-            let (setup, is_last) = (setup.clone(), self.is_last_batch);
+            let (setup, version, is_last) = (setup.clone(), self.version, self.is_last_batch);
             let pack = move |worker: &mut dyn Worker| {
-                JobResult::Backup(Box::new(packed.add(&setup, worker, batch, is_last)))
+                JobResult::Backup(Box::new(packed.add((&setup, version), worker, batch, is_last)))
             };
             self.job = Some(cx.spawn(Lane::Bulk, pack));
             cx.wake_now();
@@ -100,17 +103,17 @@ impl Writer {
 impl BackupSoFar {
     fn add(
         mut self,
-        setup: &Setup,
+        (setup, version): (&Setup, Version),
         worker: &mut dyn Worker,
         batch: Batch,
         is_last: bool,
     ) -> Result<Self, DataError> {
         for Parcel { actor, place, image, entries } in batch.into_values() {
+            let mut is_tombstone = place.as_ref().is_some_and(|it| it.lives() == Some(false));
             let (mut wake, label) =
                 place.map_or((Wake::Now, Default::default()), |it| (it.wake, it.label));
             let mut bytes = image.unwrap_or_default();
             bytes.append(entries);
-            let mut is_tombstone = matches!(wake, Wake::ToForget(_));
             // The image of a sleeping actor is fit for a backup as it is.
             if wake == Wake::Now {
                 let mut image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
@@ -134,7 +137,9 @@ impl BackupSoFar {
                 }
             }
             bytes.push(interruption());
-            let place = self.packer.add(Item { actor, kept: None, bytes, wake, label });
+            // A restore has them all sleep, so only an end needs a note.
+            let lives = wake.note_of_life(version, is_tombstone.then_some(false));
+            let place = self.packer.add(Item { actor, kept: None, bytes, wake, label, lives });
             encode_into(&mut self.records, &Record::Stored(actor, place));
             self.part.actors += u64::from(!is_tombstone);
         }

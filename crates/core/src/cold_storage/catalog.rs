@@ -15,6 +15,9 @@ use crate::version::{Since, Version};
 
 /// Marks a row's `object` if the actor was awake.
 const AWAKE: u32 = 1 << 31;
+/// These mark it if its place says that the actor lives, or that it doesn't.
+const LIVES: u32 = 1 << 30;
+const HAS_ENDED: u32 = 1 << 29;
 
 #[derive(Debug, Clone, Copy)]
 #[repr(C, packed(2))]
@@ -158,6 +161,7 @@ impl Catalog {
         }
         let (number, _) = self.objects.in_use[&place.first.object];
         let object = if wake == Wake::Now { number | AWAKE } else { number };
+        let object = object | place.lives.get().map_or(0, |&it| if it { LIVES } else { HAS_ENDED });
         let label = place.label.get().filter(|_| wake != Wake::Now);
         match label.filter(|it| !it.tags.is_empty()) {
             Some(label) => _ = self.tags.insert(actor.0, label.tags.clone()),
@@ -250,7 +254,17 @@ impl Catalog {
                 let tags = self.tags.get(&actor.0).cloned().unwrap_or_default();
                 Since::new(Version::NEWEST, Label { class, tags })
             });
-        Place { first: self.objects.extent(row), more, wake, label: label.unwrap_or_default() }
+        let lives = match row.object & (LIVES | HAS_ENDED) {
+            0 => Since::default(),
+            mark => Since::new(Version::NEWEST, mark == LIVES),
+        };
+        Place {
+            first: self.objects.extent(row),
+            more,
+            wake,
+            label: label.unwrap_or_default(),
+            lives,
+        }
     }
 }
 
@@ -268,7 +282,7 @@ fn span(rows: &[Row], range: Range) -> std::ops::Range<usize> {
 
 impl Objects {
     fn extent(&self, row: &Row) -> Extent {
-        let object = self.by_number[(row.object & !AWAKE) as usize];
+        let object = self.by_number[(row.object & !(AWAKE | LIVES | HAS_ENDED)) as usize];
         Extent { object, offset: row.offset, len: row.len }
     }
 
@@ -311,10 +325,17 @@ mod tests {
         let class = Class::of(&random.u8(..5).to_string());
         let label = Label { class, tags: vec![random.u8(..); random.usize(..2)].into() };
         let label = Since::new(Version(random.u32(19..=20)), label);
+        let lives = Since::new(Version(random.u32(20..=21)), random.bool());
         match random.u8(..3) {
-            0 => Place { first, more, wake: Wake::Now, label: Label::of_awake(label.get()) },
-            1 => Place { first, more: Vec::new(), wake: Wake::Later(Default::default()), label },
-            _ => Place { first, more: Vec::new(), wake: Wake::Never, label },
+            0 => Place { first, more, wake: Wake::Now, label: Label::of_awake(label.get()), lives },
+            1 => Place {
+                first,
+                more: Vec::new(),
+                wake: Wake::Later(Default::default()),
+                label,
+                lives,
+            },
+            _ => Place { first, more: Vec::new(), wake: Wake::Never, label, lives },
         }
     }
 

@@ -110,6 +110,9 @@ impl Host {
 
     pub(super) fn follow(&mut self, id: ActorId, entries: Bytes) {
         let arrival = self.moves.arrival_mut(id).expect("a shard opens only when all is logged");
+        if !entries.is_empty() {
+            self.actors.note_life(id, None);
+        }
         arrival.follow(&mut self.actors, id, entries);
         self.storage.index.doubt(id, self.actors.get(id).and_then(|it| it.label.as_ref()));
         self.actors.weigh(id);
@@ -151,6 +154,7 @@ impl Host {
     ) {
         assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
         self.moves.end_arrival(record.range);
+        self.actors.group_sizes.forget(record.range);
         self.shards.insert(Shard::new(record, hold, cx.now.instant));
         log.report(HostReport::Opened(record, hold));
         self.report_measure(cx, log, record.range);

@@ -56,7 +56,9 @@ impl Host {
             refuse(cx, log, vec![Outgoing::news(envelope.via, receipt, late)]);
             return None;
         }
-        if self.actors.get(id).map_or_else(|| !self.storage.is_stored(id), |it| it.is_tombstone) {
+        let has_no_living_row =
+            || self.storage.catalog().get(id).is_none_or(|it| it.lives() == Some(false));
+        if self.actors.get(id).map_or_else(has_no_living_row, |it| it.is_tombstone) {
             self.rates.players.count_call(cx, &*self.setup.game, &mut envelope.mail);
         }
         if self.actors.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
@@ -201,8 +203,7 @@ impl Host {
 
     pub(super) fn ring_alarms(&mut self, cx: &mut Context) {
         while let Some(id) = self.actors.pop_alarm(cx.clock.time(), self.storage.takes_timers()) {
-            let slept =
-                self.actors.agenda.sweeps_slept(id).filter(|_| self.actors.get(id).is_none());
+            let slept = self.actors.agenda.sweeps_slept(id);
             match slept.and_then(|sweeps| self.setup.time_to_forget(sweeps)) {
                 Some(left) => self.actors.agenda.snooze(id, cx.clock.time() + left),
                 None => self.ring(id),

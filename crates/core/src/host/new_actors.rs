@@ -8,14 +8,15 @@ use std::time::Duration;
 use decant_wire::{Code, Failure};
 
 use super::Host;
+use super::actors::{GroupSize, Obstacle};
 use super::rates::Players;
 use crate::api::access::{Rate, Refused, SubjectId};
 use crate::api::calls::DEDUPLICATOR;
 use crate::api::game::{Call, Game, Sender};
 use crate::api::operator::Notice;
-use crate::api::tuning::limits::{MAX_GROUP, MAX_GROUP_WITH_TOMBSTONES};
+use crate::api::tuning::limits::MAX_GROUP;
 use crate::context::Context;
-use crate::ids::{ActorId, Range};
+use crate::ids::{self, ActorId, Range};
 use crate::mail::{Content, Envelope, Mail, Outgoing};
 
 impl Players {
@@ -66,16 +67,37 @@ impl Players {
 }
 
 impl Host {
-    /// Whether this actor's group has no room for one more. Those that are in a visit may be starting, and count.
-    pub(super) fn is_group_full(&self, id: ActorId) -> bool {
-        let (actors, group) = (&self.actors, Range::group(id));
-        let awake = actors.ids(group).take(MAX_GROUP_WITH_TOMBSTONES).count();
-        let stored = self.storage.catalog().count(group);
-        if awake + stored <= MAX_GROUP || awake.max(stored) >= MAX_GROUP_WITH_TOMBSTONES {
-            return awake + stored > MAX_GROUP;
+    /// The size of this actor's group, if the actor may start and the group may be near its limit.
+    pub(super) fn size_of_group(&mut self, id: ActorId) -> Option<GroupSize> {
+        self.actors.get(id).filter(|it| it.lives() != Some(true) && self.shards.runs(id))?;
+        if let Some(size) = self.actors.group_sizes.of(id) {
+            return Some(size);
         }
-        let rests = |it: &&ActorId| actors.get(**it).is_some_and(|it| !it.state().is_in_a_visit());
-        let ended = actors.tombstones().range(group.ids()).filter(rests).count() as u64;
-        self.count_in(group) >= MAX_GROUP as u64 + ended + actors.agenda.sleeping_tombstones(group)
+        let (actors, group) = (&mut self.actors, Range::group(id));
+        let rows = self.storage.catalog().count(group);
+        if actors.ids(group).take(MAX_GROUP + 1).count() + rows <= MAX_GROUP {
+            return None;
+        }
+        let mut size = GroupSize::default();
+        size.living = rows as i64 - actors.agenda.sleeping_tombstones(group) as i64;
+        for (_, slot) in actors.within(group) {
+            size.living -= i64::from(slot.is_in_catalog);
+            size.add(slot.existence(), 1);
+        }
+        actors.group_sizes.follow(id, size);
+        Some(size)
+    }
+
+    /// Lets as many tombstones have their visits as can be told whether their groups are full.
+    pub(super) fn unblock_groups(&mut self) {
+        let mut left = Some(Range::ALL);
+        while let Some(id) = left.and_then(|it| self.actors.blocked_in(Obstacle::Group, it).next())
+        {
+            let (group, most) =
+                (Range::group(id), self.size_of_group(id).map_or(usize::MAX, GroupSize::answers));
+            let next = Vec::from_iter(self.actors.blocked_in(Obstacle::Group, group).take(most));
+            next.into_iter().for_each(|id| self.actors.make_ready(id));
+            left = ids::after(Range::ALL, Some(group.last));
+        }
     }
 }

@@ -136,9 +136,7 @@ impl Host {
             tombstones -= self.actors.tombstones().range(range.ids()).count() as u64;
             sleeping -= self.actors.agenda.sleeping_tombstones(range);
         }
-        // A tombstone that is being fetched has a slot already.
-        let (asleep, tombstones) =
-            ((all - awake).saturating_sub(sleeping), (tombstones + sleeping).min(all));
+        let (asleep, tombstones) = (all - awake - sleeping, tombstones + sleeping);
         HeadCount { actors: all - tombstones, asleep, tombstones }
     }
 

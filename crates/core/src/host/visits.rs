@@ -2,7 +2,7 @@
 
 use decant_wire::Address;
 
-use super::actors::{Obstacle, SnapshotJob, State};
+use super::actors::{GroupSize, Obstacle, SnapshotJob, State};
 use super::moves::Moves;
 use super::results::Part;
 use super::scheduler::{Class, Running};
@@ -38,22 +38,30 @@ impl Host {
         if self.outflow.release(|it| log.has_committed(it), room as usize) {
             self.actors.unblock(Obstacle::Outflow, Range::ALL);
         }
+        self.unblock_groups();
         let is_arriving = |id| self.moves.arrival(id).is_some();
         self.scheduler.queue_ready(cx, (&mut self.actors, &self.shards), is_arriving);
         for lane in Lane::ALL {
             while log.has_room()
                 && let Some((id, class)) = self.scheduler.next(cx, &self.actors, lane)
             {
+                let group = self.size_of_group(id);
                 // Catching up is no turn, so a move gets it even from an actor that can't run.
                 let catches_up = || self.actors.get(id).is_some_and(|slot| slot.chores.catch_up);
-                match self.obstacle(cx, id, lane, may_run) {
+                // Nor is reading its image, which the rest of its group may wait for.
+                let is_unread = || self.actors.get(id).is_some_and(|slot| slot.is_unread);
+                let waits_for_group = group.filter(|it| it.answers() == 0).map(|_| Obstacle::Group);
+                match self.obstacle(cx, id, lane, may_run).or(waits_for_group) {
+                    Some(Obstacle::Group) if is_unread() => {
+                        self.visit(cx, log, (id, group), (lane, class), false)
+                    }
                     Some(obstacle) if !catches_up() => {
                         if obstacle == Obstacle::Outflow {
                             self.outflow.note_shortage(cx);
                         }
                         self.actors.enter(id, State::Blocked(obstacle));
                     }
-                    obstacle => self.visit(cx, log, id, (lane, class), obstacle.is_none()),
+                    obstacle => self.visit(cx, log, (id, group), (lane, class), obstacle.is_none()),
                 }
             }
         }
@@ -83,7 +91,7 @@ impl Host {
         &mut self,
         cx: &mut Context,
         log: &Journal,
-        id: ActorId,
+        (id, group): (ActorId, Option<GroupSize>),
         (lane, class): (Lane, Class),
         runs_turns: bool,
     ) {
@@ -92,10 +100,7 @@ impl Host {
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger(cx);
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config);
-        // One that is yet to be restored may turn out to be a tombstone.
-        let may_start = self.actors.get(id).is_some_and(|it| it.is_tombstone || it.actor.is_none());
-        let is_group_full = may_start && self.is_group_full(id);
-        let sweeps_slept = self.actors.agenda.take_sweeps_slept(id);
+        let sweeps_slept = self.actors.take_sweeps_slept(id);
         let report = self.actors.spare.report();
         let slot = self.actors.enter(id, State::Visited);
         slot.audience = Default::default();
@@ -121,7 +126,7 @@ impl Host {
                 steady_time: cx.clock.steady_time(),
                 version: cx.view.version(),
                 was_taken_back: slot.was_taken_back,
-                is_group_full,
+                is_group_full: group.is_some_and(GroupSize::is_full),
                 room_for_letters,
                 room_to_linger,
                 room_in_the_log: cx.config.burst_bytes().min(LARGE_BYTES) / 2,
@@ -404,6 +409,7 @@ impl Host {
         self.effects.give_up_on(id);
         // Its interims are in its image.
         self.actors.weigh(id);
+        self.actors.note_life(id, None);
         let slot = self.actors.enter(id, State::Ready);
         (slot.chores.resend, slot.chores.reattach) = (true, true);
         // The lost visit may have had that to do.

@@ -201,7 +201,7 @@ impl Host {
             }
             Then::Follow(entries) => self.follow(id, entries),
             Then::Arrive(image) => {
-                self.storage.add_slot(&mut self.actors, id, Slot::new(*image));
+                self.storage.add_slot(&mut self.actors, id, Slot::new(*image, None));
                 self.follow(id, Bytes::new());
             }
         }

@@ -258,7 +258,7 @@ impl HostPartition {
                 host.report_idle(cx, log, record.range);
             }
 
-            HostOrder::Cut(is_whole) => host.cut(log, is_whole),
+            HostOrder::Cut(is_whole) => host.cut(cx, log, is_whole),
             HostOrder::Note(places) => host.storage.take_places(places),
             HostOrder::StoreAllAnew => host.store_all_anew(),
             HostOrder::Collect(round, way) => {

@@ -21,12 +21,20 @@ pub(crate) struct Item {
     pub(crate) bytes: Rope,
     pub(crate) wake: Wake,
     pub(crate) label: Since<20, Label>,
+    pub(crate) lives: Since<21, bool>,
 }
 
 impl Item {
     /// That of an actor that is awake.
     pub(crate) fn new(actor: ActorId, kept: Option<Place>, bytes: Rope) -> Self {
-        Self { actor, kept, bytes, wake: Wake::Now, label: Since::default() }
+        Self {
+            actor,
+            kept,
+            bytes,
+            wake: Wake::Now,
+            label: Since::default(),
+            lives: Since::default(),
+        }
     }
 }
 
@@ -102,7 +110,7 @@ impl Packer {
         self.is_open = false;
     }
 
-    pub(crate) fn add(&mut self, Item { actor, kept, bytes, wake, label }: Item) -> Place {
+    pub(crate) fn add(&mut self, Item { actor, kept, bytes, wake, label, lives }: Item) -> Place {
         let has_room = |object: &Object| object.len + bytes.len() <= OBJECT_BYTES;
         if !(self.is_open && self.objects.last().is_some_and(has_room)) {
             self.is_open = true;
@@ -111,9 +119,9 @@ impl Packer {
         }
         let extent = self.objects.last_mut().expect("one was just added").seal(actor, &bytes);
         let Some(Place { first, mut more, .. }) = kept else {
-            return Place { first: extent, more: Vec::new(), wake, label };
+            return Place { first: extent, more: Vec::new(), wake, label, lives };
         };
         more.push(extent);
-        Place { first, more, wake, label }
+        Place { first, more, wake, label, lives }
     }
 }

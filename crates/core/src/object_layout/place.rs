@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Label;
 use crate::ids::NodeId;
 use crate::time::WallTime;
-use crate::version::Since;
+use crate::version::{Since, Version};
 
 /// The prefix of every object's key.
 pub(crate) const PREFIX: &str = "snapshots/";
@@ -76,9 +76,16 @@ pub(crate) struct Place {
     pub(crate) wake: Wake,
     /// An awake actor's has only its kind, since its tags would soon be outdated.
     pub(crate) label: Since<20, Label>,
+    /// Whether the actor lives as of this image, if that is known and `wake` doesn't say so.
+    pub(crate) lives: Since<21, bool>,
 }
 
 impl Place {
+    /// Whether the actor lives as of this image, and is no tombstone. Only a visit can tell if this doesn't.
+    pub(crate) fn lives(&self) -> Option<bool> {
+        self.lives.get().copied().or(self.wake.implies_life())
+    }
+
     pub(crate) fn extents(&self) -> impl Iterator<Item = Extent> {
         std::iter::once(self.first).chain(self.more.iter().copied())
     }
@@ -98,6 +105,20 @@ pub(crate) enum Wake {
 }
 
 impl Wake {
+    fn implies_life(self) -> Option<bool> {
+        match self {
+            Self::Now => None,
+            Self::Later(_) | Self::Never => Some(true),
+            Self::ToForget(_) => Some(false),
+        }
+    }
+
+    /// What a place with this must say, so that a reader knows whether its actor `lives`.
+    pub(crate) fn note_of_life(self, version: Version, lives: Option<bool>) -> Since<21, bool> {
+        let news = lives.filter(|_| lives != self.implies_life());
+        news.map(|it| Since::new(version, it)).unwrap_or_default()
+    }
+
     pub(crate) fn sleep(self) -> Option<Sleep> {
         if let Self::Later(sleep) | Self::ToForget(sleep) = self { Some(sleep) } else { None }
     }

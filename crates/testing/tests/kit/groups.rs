@@ -110,6 +110,18 @@ fn no_name_can_choose_another_anchor() {
 }
 
 #[test]
+fn a_burst_of_new_members_fills_the_group_and_those_that_were_refused_take_no_place() {
+    let (mut world, room) = (World::new(game()), Room::at(7));
+    world.ask_as_actor(&room, Furnish(4 * MOST + 99)).unwrap();
+    let Room { seats, refusals } = world.state(&room).unwrap();
+    assert_eq!((seats.len(), refusals.len()), (MOST - 1, 3 * MOST + 100));
+
+    world.ask_as_actor(seats.iter().next().unwrap(), Rise).unwrap();
+    world.join(&Seat::beside(&room, "ada"), "ada").unwrap();
+    assert_eq!(world.join(&Seat::beside(&room, "bob"), "bob").unwrap_err().code, Code::Limited);
+}
+
+#[test]
 fn a_full_group_refuses_new_members_until_one_has_ended() {
     let (mut world, room) = (World::new(game()), Room::at(7));
     // A refused join takes no place.

@@ -7,7 +7,7 @@ use super::turn::Input;
 use crate::actor::image::runtime_state::RuntimeState;
 use crate::actor::{Actor, Setup, Terms};
 use crate::api::game::{Call, Sender, no_such_actor};
-use crate::api::tuning::limits::{MAX_GROUP, MAX_GROUP_WITH_TOMBSTONES};
+use crate::api::tuning::limits::MAX_GROUP;
 
 impl RuntimeState {
     /// What the game gets in place of `call`, if anything. An `Err` is the result of the turn.
@@ -50,10 +50,7 @@ impl RuntimeState {
             return Ok(());
         }
         let group = self.address.group();
-        let reason = format!(
-            "the group of {group} is full: it has {MAX_GROUP} actors, or \
-             {MAX_GROUP_WITH_TOMBSTONES} with those that have lately ended or failed to start"
-        );
+        let reason = format!("the group of {group} is full: it has {MAX_GROUP} actors");
         Err(Failure::new(Code::Limited, reason))
     }
 }

@@ -17,8 +17,6 @@ pub const MAX_STATE_BYTES: usize = 512 << 20;
 pub(crate) const MAX_RUNTIME_BYTES: usize = 1 << 30;
 /// A group with so many actors gets no new member, since it can't be spread over nodes.
 pub const MAX_GROUP: usize = 1000;
-/// Nor does one with so many actors and tombstones, which would take long to count.
-pub(crate) const MAX_GROUP_WITH_TOMBSTONES: usize = 4 * MAX_GROUP;
 /// About the most that keeping a turn's output takes besides the output itself.
 pub(crate) const KEEPING_BYTES: usize = 64;
 /// How much of a panic's message is kept. It is logged, and may quote a whole state.

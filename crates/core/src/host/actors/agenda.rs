@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::ids::{ActorId, Range};
-use crate::object_layout::Wake;
+use crate::object_layout::{Place, Wake};
 use crate::time::WallTime;
 
 #[derive(Default)]
@@ -21,10 +21,10 @@ pub(in crate::host) struct Agenda {
     sleepers: BTreeMap<ActorId, WallTime>,
     /// How many parked inputs each actor has, if it has any.
     parked: BTreeMap<ActorId, u32>,
-    /// How many of this node's sweeps have aged closed streams, and how many had when each tombstone that
-    /// sleeps got its row.
+    /// How many of this node's sweeps have aged closed streams.
     ageing_sweeps: u32,
-    tombstones: BTreeMap<ActorId, u32>,
+    /// The tombstones that have no slot. Each that only sleeps to forget has that count, as it was when it got its row.
+    tombstones: BTreeMap<ActorId, Option<u32>>,
 }
 
 impl Agenda {
@@ -44,11 +44,11 @@ impl Agenda {
     }
 
     /// Replaces the alarm of an actor that has a new row in the catalog.
-    pub(in crate::host) fn note_row(&mut self, id: ActorId, wake: Wake) {
+    pub(in crate::host) fn note_row(&mut self, id: ActorId, place: &Place) {
         self.forget_sleep(id);
-        let sleep = wake.sleep().unwrap_or_default();
-        self.tombstones
-            .extend(matches!(wake, Wake::ToForget(_)).then_some((id, self.ageing_sweeps)));
+        let sleep = place.wake.sleep().unwrap_or_default();
+        let since = matches!(place.wake, Wake::ToForget(_)).then_some(self.ageing_sweeps);
+        self.tombstones.extend((place.lives() == Some(false)).then_some((id, since)));
         self.note_parked(id, sleep.parked);
         if let Some(due) = sleep.due {
             let rings = WallTime(due.0.saturating_sub(WAKE_EARLY.as_micros() as u64));
@@ -61,14 +61,18 @@ impl Agenda {
         self.ageing_sweeps += 1;
     }
 
-    /// For how many such sweeps the actor has slept here, if it is a tombstone.
+    /// For how many such sweeps the actor has slept here, if it only sleeps to forget.
     pub(in crate::host) fn sweeps_slept(&self, id: ActorId) -> Option<u32> {
-        self.tombstones.get(&id).map(|since| self.ageing_sweeps - since)
+        self.tombstones.get(&id)?.map(|since| self.sweeps_since(since))
     }
 
-    /// The same, before a visit that may change it.
-    pub(in crate::host) fn take_sweeps_slept(&mut self, id: ActorId) -> u32 {
-        self.tombstones.remove(&id).map_or(0, |since| self.ageing_sweeps - since)
+    pub(super) fn sweeps_since(&self, count: u32) -> u32 {
+        self.ageing_sweeps - count
+    }
+
+    /// Notes that the actor has a slot now. Returns the count of sweeps at which it fell asleep to forget.
+    pub(super) fn note_slot(&mut self, id: ActorId) -> Option<u32> {
+        self.tombstones.remove(&id)?
     }
 
     pub(in crate::host) fn sleeping_tombstones(&self, range: Range) -> u64 {

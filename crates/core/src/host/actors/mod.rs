@@ -2,6 +2,7 @@
 
 mod agenda;
 mod credit;
+mod groups;
 mod laggards;
 mod memory;
 mod retention;
@@ -19,6 +20,8 @@ use decant_wire::Address;
 use self::agenda::Agenda;
 use self::credit::Credit;
 pub(super) use self::credit::Pools;
+pub(super) use self::groups::GroupSize;
+use self::groups::GroupSizes;
 pub(super) use self::laggards::Laggards;
 pub(super) use self::retention::Retention;
 pub(super) use self::slot::{Slot, SnapshotJob, Stay};
@@ -45,6 +48,7 @@ pub(super) struct Actors {
     stopped: StoppedActors,
     /// Those that have runtime state but no game state: they have ended, or no handler has run.
     tombstones: BTreeSet<ActorId>,
+    pub(super) group_sizes: GroupSizes,
     pub(super) agenda: Agenda,
     credit: Credit,
     pub(super) memory: memory::Ledger,
@@ -80,8 +84,15 @@ impl Actors {
     }
 
     pub(super) fn blocked_by(&self, obstacle: Obstacle) -> impl Iterator<Item = ActorId> {
-        let all = (obstacle, Range::ALL.first)..=(obstacle, Range::ALL.last);
-        self.blocked.range(all).map(|(_, id)| *id)
+        self.blocked_in(obstacle, Range::ALL)
+    }
+
+    pub(super) fn blocked_in(
+        &self,
+        obstacle: Obstacle,
+        range: Range,
+    ) -> impl Iterator<Item = ActorId> {
+        self.blocked.range((obstacle, range.first)..=(obstacle, range.last)).map(|(_, id)| *id)
     }
 
     pub(super) fn stopped(&self, id: ActorId) -> Option<&Stopped> {
@@ -100,12 +111,37 @@ impl Actors {
         &self.tombstones
     }
 
+    /// Whether the actor is known to have ended or never to have started, awake or asleep.
+    pub(super) fn is_tombstone(&self, id: ActorId) -> bool {
+        self.tombstones.contains(&id) || self.agenda.sleeping_tombstones(Range::only(id)) > 0
+    }
+
+    /// Notes whether an actor with a slot lives, or that only a visit can tell.
+    pub(super) fn note_life(&mut self, id: ActorId, lives: Option<bool>) {
+        let Some(slot) = self.by_id.get_mut(&id).filter(|it| it.lives() != lives) else { return };
+        let before = slot.existence();
+        slot.is_unread = lives.is_none();
+        match (slot.is_tombstone, lives) {
+            (true, Some(true)) => _ = self.tombstones.remove(&id),
+            (false, Some(false)) => _ = self.tombstones.insert(id),
+            _ => {}
+        }
+        slot.is_tombstone = lives.map_or(slot.is_tombstone, |it| !it);
+        self.group_sizes.note_change(id, before, slot.existence());
+    }
+
+    /// For how many sweeps a tombstone has slept to forget. Only its first visit hears of that.
+    pub(super) fn take_sweeps_slept(&mut self, id: ActorId) -> u32 {
+        let since = self.by_id.get_mut(&id).and_then(|slot| slot.slept_since.take());
+        since.map_or(0, |it| self.agenda.sweeps_since(it))
+    }
+
     pub(super) fn insert(&mut self, id: ActorId, mut slot: Slot) {
         if let State::Blocked(obstacle) = slot.state {
             self.blocked.insert((obstacle, id));
         }
         self.memory.count(&mut slot);
-        slot.is_tombstone = slot.is_new();
+        slot.slept_since = self.agenda.note_slot(id);
         self.tombstones.extend(slot.is_tombstone.then_some(id));
         self.by_id.insert(id, Box::new(slot));
     }
@@ -129,10 +165,12 @@ impl Actors {
     /// Every change of state goes through here.
     pub(super) fn enter(&mut self, id: ActorId, state: State) -> &mut Slot {
         let slot = self.by_id.get_mut(&id).expect("only an actor that is awake has a state");
+        let before = slot.existence();
         if let State::Blocked(obstacle) = std::mem::replace(&mut slot.state, state) {
             self.blocked.remove(&(obstacle, id));
             self.memory.unborn -= usize::from(matches!(obstacle, Obstacle::Birth(_)));
         }
+        self.group_sizes.note_change(id, before, slot.existence());
         slot.is_gathered = false;
         match state {
             State::Ready => self.newly_ready.push(id),
@@ -178,8 +216,7 @@ impl Actors {
         if self.blocked.is_empty() {
             return false;
         }
-        let held = self.blocked.range((obstacle, range.first)..=(obstacle, range.last));
-        let mut held: Vec<_> = held.map(|(_, id)| *id).collect();
+        let mut held: Vec<_> = self.blocked_in(obstacle, range).collect();
         if obstacle == Obstacle::Outflow {
             // It may be back after a few visits, so those that have waited longest go first.
             held.sort_by_cached_key(|id| self.by_id.get(id).map(|slot| slot.last_batch));
@@ -229,12 +266,11 @@ impl Actors {
     ) {
         cx.clock.witness(actor.time());
         let slot = self.by_id.get_mut(&id).expect("it is awake");
-        match (slot.is_tombstone, actor.is_tombstone()) {
-            (false, true) => _ = self.tombstones.insert(id),
-            (true, false) => _ = self.tombstones.remove(&id),
-            _ => {}
+        slot.is_loaded = actor.is_loaded();
+        let lives = slot.followed.is_empty().then_some(!actor.is_tombstone());
+        if slot.lives() != lives {
+            self.note_life(id, lives);
         }
-        (slot.is_tombstone, slot.is_loaded) = (actor.is_tombstone(), actor.is_loaded());
         if self.agenda.note_parked(id, actor.parked()) && is_owner {
             actor.warning_of_parked().into_iter().for_each(|it| cx.warn(it));
         }

@@ -3,6 +3,7 @@
 use decant_wire::Address;
 
 use super::credit::Account;
+use super::groups::Existence;
 use super::memory::Charge;
 use super::state::{Need, Obstacle, State};
 use super::usage::Usage;
@@ -55,8 +56,13 @@ pub(in crate::host) struct Slot {
     /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
     pub(in crate::host) holds_ended_state: bool,
     /// Copies of [`Actor::is_loaded`] and [`Actor::is_tombstone`], which spare the loop a look at cold memory.
+    /// Before the first visit, the second is what its row says.
     pub(in crate::host) is_loaded: bool,
     pub(in crate::host) is_tombstone: bool,
+    /// Whether its image has turns that neither a row nor a visit has told of, so that `is_tombstone` is a guess.
+    pub(in crate::host) is_unread: bool,
+    /// The agenda's count of sweeps when it fell asleep as a tombstone, until its first visit.
+    pub(super) slept_since: Option<u32>,
     /// The batch with its last entries, which its outputs wait for.
     pub(in crate::host) last_batch: ChunkNumber,
     /// The batch that even a real-time actor's deliveries wait for, behind outputs that needed it.
@@ -105,7 +111,7 @@ pub(in crate::host) enum SnapshotJob {
 }
 
 impl Slot {
-    pub(in crate::host) fn new(image: Image) -> Self {
+    pub(in crate::host) fn new(image: Image, lives: Option<bool>) -> Self {
         Self {
             state: if image.is_loaded() {
                 State::Idle
@@ -130,7 +136,9 @@ impl Slot {
             remedy_waits: false,
             holds_ended_state: false,
             is_loaded: false,
-            is_tombstone: false,
+            is_tombstone: lives == Some(false),
+            is_unread: lives.is_none(),
+            slept_since: None,
             last_batch: ChunkNumber::default(),
             shown_after: ChunkNumber::default(),
             unsaved: None,
@@ -153,11 +161,30 @@ impl Slot {
         snapshot: Snapshot,
         last_batch: ChunkNumber,
     ) -> Self {
-        Self { actor: Some(Box::new(actor)), last_batch, ..Self::new(Image::new(snapshot)) }
+        Self {
+            actor: Some(Box::new(actor)),
+            last_batch,
+            ..Self::new(Image::new(snapshot), Some(false))
+        }
     }
 
     pub(in crate::host) fn state(&self) -> State {
         self.state
+    }
+
+    /// Whether the actor lived at the end of its last visit, if that is known.
+    pub(in crate::host) fn lives(&self) -> Option<bool> {
+        (!self.is_unread).then_some(!self.is_tombstone)
+    }
+
+    pub(in crate::host) fn existence(&self) -> Existence {
+        match self.lives() {
+            Some(false) if !self.state.is_in_a_visit() => Existence::Absent,
+            Some(true) => Existence::Living,
+            // No visit will come.
+            None if self.is_lost() => Existence::Living,
+            _ => Existence::Unsure,
+        }
     }
 
     pub(in crate::host) fn note_dropped_mail(&mut self, now: Instant) {

@@ -44,6 +44,8 @@ pub(in crate::host) enum Obstacle {
     Log,
     /// It is new, and the node's budget has no room for it yet.
     Birth(Need),
+    /// It is a tombstone, and others' visits have yet to show whether its group has room for it.
+    Group,
     /// It makes many deliveries, and too many have yet to leave the node.
     Outflow,
 }
@@ -89,8 +91,8 @@ impl Need {
 impl State {
     /// Whether new work has the scheduler look at the actor. Without an image it has nothing to run.
     pub(super) fn heeds_work(self) -> bool {
-        use Obstacle::{Birth, Halted, Log, Move, Outflow};
-        matches!(self, Self::Idle | Self::Blocked(Halted | Move | Log | Birth(_) | Outflow))
+        use Obstacle::{Birth, Group, Halted, Log, Move, Outflow};
+        matches!(self, Self::Idle | Self::Blocked(Halted | Move | Log | Birth(_) | Group | Outflow))
     }
 
     pub(in crate::host) fn is_in_a_visit(self) -> bool {
@@ -109,6 +111,7 @@ impl fmt::Display for Obstacle {
             Self::Memory(_) | Self::Birth(_) => {
                 "the node is short of memory, or the object store is too slow for more actors"
             }
+            Self::Group => "it isn't known yet whether the actor's group is full",
             Self::Outflow => "the actor delivers more than its clients' nodes can take",
         })
     }

@@ -32,6 +32,8 @@ pub(super) struct Look {
     deadline: Instant,
     /// The actor, or where the page begins.
     id: ActorId,
+    /// The actor that it last had to wait for, or else the same.
+    awaited: ActorId,
     fetcher: Fetcher,
     step: Step,
 }
@@ -72,7 +74,7 @@ impl Host {
     fn begin_look(&mut self, cx: &Context, ticket: Ticket, id: ActorId, step: Step) {
         let (deadline, fetcher) =
             (cx.after(ACTOR_COMMAND_TIMEOUT), Fetcher::new(Errand::Look(ticket)));
-        self.commands.looks.push(Look { ticket, deadline, id, fetcher, step });
+        self.commands.looks.push(Look { ticket, deadline, id, awaited: id, fetcher, step });
     }
 
     pub(super) fn advance_looks(&mut self, cx: &mut Context, log: &mut Journal) {
@@ -81,6 +83,8 @@ impl Host {
         self.commands.looks.sort_by_key(|look| look.deadline);
         for mut look in std::mem::take(&mut self.commands.looks) {
             match (&look.step, self.runs_here(cx, look.id)) {
+                (Step::ToList(_), Ok(true))
+                    if look.awaited != look.id && self.is_unread(look.awaited) => {}
                 (Step::ToList(request), Ok(true)) => {
                     let request = request.clone();
                     self.make_page(cx, &mut look, request)
@@ -105,7 +109,7 @@ impl Host {
                     let actors = actors.into_values().collect();
                     Ok(Reply::Actors(ActorPage { actors, next, missing: Vec::new() }))
                 }
-                _ if cx.is_past(look.deadline) => Err(self.delay(look.id)),
+                _ if cx.is_past(look.deadline) => Err(self.delay(look.awaited)),
                 _ => {
                     self.commands.looks.push(look);
                     continue;
@@ -129,8 +133,13 @@ impl Host {
         found.sort_unstable();
         found.dedup();
         let last = found.get(PAGE_ACTORS - 1).copied().unwrap_or(range.last);
+        found.truncate(PAGE_ACTORS);
+        if let Some(&id) = found.iter().rfind(|id| self.is_unread(**id)) {
+            look.awaited = id;
+            return;
+        }
         let mut actors = BTreeMap::new();
-        for id in found.into_iter().take(PAGE_ACTORS) {
+        for id in found {
             let summary = self.summary(cx, id);
             if let Some(place) = self.storage.catalog().get(id).filter(|_| summary.actor.is_none())
             {
@@ -140,6 +149,12 @@ impl Host {
             actors.extend(is_listed.then_some((id, summary)));
         }
         look.step = Step::Listing(actors, id_after(last));
+    }
+
+    /// Whether a visit is to come that will tell if the actor has ended. Such an actor is awake, and on its way to that.
+    fn is_unread(&self, id: ActorId) -> bool {
+        self.actors.get(id).is_some_and(|it| it.is_unread && !it.is_lost())
+            && !self.storage.fetches_in_vain(id)
     }
 
     /// Enough actors for a page that may be of this kind. It ends `range` early if they are hard to find.
@@ -161,8 +176,7 @@ impl Host {
         let condition = match (stopped.map(|it| &it.why), slot) {
             (Some(why), _) if why.is_wait() => Condition::Waiting,
             (Some(_), _) => Condition::Halted,
-            _ if self.actors.tombstones().contains(&id) => Condition::Ended,
-            _ if self.actors.agenda.sweeps_slept(id).is_some() => Condition::Ended,
+            _ if self.actors.is_tombstone(id) => Condition::Ended,
             (None, Some(slot)) if !slot.is_asleep() => Condition::Awake,
             _ => Condition::Asleep,
         };
@@ -187,6 +201,7 @@ impl Host {
         let summary = self.summary(cx, look.id);
         look.step = match (self.actors.get_mut(look.id), self.storage.catalog().get(look.id)) {
             (Some(slot), _) if slot.is_lost() => self.details(summary, None),
+            (Some(slot), _) if slot.is_unread && slot.image.is_loaded() => return,
             (Some(slot), _) => match slot.image.contents() {
                 Some(image) => {
                     let (turns, bytes) = (slot.unsaved.as_ref(), slot.image.entry_bytes());

@@ -15,7 +15,7 @@ use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::api::work::Lane;
 use crate::context::Context;
 use crate::host::{Host, Journal};
-use crate::ids::ActorId;
+use crate::ids::{ActorId, Range};
 use crate::jobs::JobResult;
 use crate::time::Instant;
 
@@ -204,6 +204,7 @@ impl Host {
             // Its counters are lost too. Senders go on from what was acknowledged to them.
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
             self.forget(cx, log, id);
+            self.actors.group_sizes.forget(Range::only(id));
             let Some(address) = treatment.address.clone() else {
                 return Some(Ok(()));
             };

@@ -17,6 +17,8 @@ use crate::version::Version;
 pub(super) struct Checkpoints {
     /// How many were cut.
     number: u32,
+    /// The cluster's version at the last cut.
+    version: Version,
     /// The actors that have changed since the last cut.
     dirty: Vec<ActorId>,
     /// Whether any actor here has written letters.
@@ -62,6 +64,9 @@ impl Checkpoints {
         } else {
             item.label = Label::of_awake(slot.label.as_ref());
         }
+        item.lives = item
+            .wake
+            .note_of_life(self.version, slot.lives().filter(|_| !slot.state().is_in_a_visit()));
         items.push(item);
     }
 
@@ -97,10 +102,10 @@ impl Storage {
     }
 
     /// Begins to capture the images that have changed.
-    pub(in crate::host) fn cut(&mut self, is_whole: bool) -> Cut {
+    pub(in crate::host) fn cut(&mut self, version: Version, is_whole: bool) -> Cut {
         let it = &mut self.checkpoints;
         assert!(matches!(it.step, Step::Idle), "checkpoint {} isn't finished", it.number);
-        (it.number, it.awaited_bytes) = (it.number + 1, 0);
+        (it.number, it.version, it.awaited_bytes) = (it.number + 1, version, 0);
         let has_images = !it.dirty.is_empty();
         if has_images {
             it.step = Step::Capturing { left: std::mem::take(&mut it.dirty), items: Vec::new() };

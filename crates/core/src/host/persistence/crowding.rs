@@ -123,8 +123,10 @@ impl Storage {
             return;
         }
         if slot.image.only_extent().is_some() && self.was_awake_when_stored(id) {
+            let lives = slot.lives();
             discard_slots(parts.cx, vec![self.remove_slot(parts.actors, id)]);
             self.wake(parts.actors, id);
+            parts.actors.note_life(id, lives);
             self.join_line(parts.actors, id, Need::Job);
         } else if !slot.image.is_new() {
             slot.chores.snapshot = true;

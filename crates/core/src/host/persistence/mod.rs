@@ -144,7 +144,7 @@ impl Storage {
         if let Some(sleep) = place.wake.sleep() {
             cx.clock.witness(sleep.time);
         }
-        actors.agenda.note_row(id, place.wake);
+        actors.agenda.note_row(id, &place);
         log.append(&Record::Stored(id, place.clone()));
         self.index.set(id, place.label.get());
         if place.wake == Wake::Now {

@@ -42,7 +42,9 @@ impl Slot {
             && self.snapshot_job == SnapshotJob::None;
         let first = self.image.only_extent().filter(|_| is_bare)?;
         let wake = self.wake_if_asleep(cx)?;
-        Some(Place { first, more: Vec::new(), wake, label: self.label_for(cx.view.version()) })
+        let version = cx.view.version();
+        let (label, lives) = (self.label_for(version), wake.note_of_life(version, self.lives()));
+        Some(Place { first, more: Vec::new(), wake, label, lives })
     }
 
     pub(super) fn label_for(&self, version: Version) -> Since<20, Label> {

@@ -15,7 +15,8 @@ impl Storage {
     pub(in crate::host) fn wake(&mut self, actors: &mut Actors, id: ActorId) -> bool {
         if actors.get(id).is_none() {
             let Some(place) = self.catalog.get(id) else { return false };
-            let (label, mut slot) = (place.label.get().cloned(), Slot::new(Image::at(place)));
+            let (label, lives) = (place.label.get().cloned(), place.lives());
+            let mut slot = Slot::new(Image::at(place), lives);
             (slot.label, slot.chores.resend) = (label, true);
             self.add_slot(actors, id, slot);
         }
