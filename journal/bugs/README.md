@@ -642,3 +642,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [`read.token` saw values of states](the-read-token-saw-values-of-states.md)
 - [`set-clock` and a restore went by the wrong clock](orders-went-by-the-wrong-clock.md)
 - [A letter of a lost turn ran after a recovery, and the next letter was lost](a-letter-of-a-lost-turn-ran-after-a-recovery.md)
+- [Letters ran again after an operator had given a lost image up](letters-ran-again-after-a-lost-image-was-given-up.md)
+- [A slot that had ended or never started was taken for an actor](a-slot-was-taken-for-an-actor.md)
+- [One player filled a pool with its own members](one-player-filled-a-pool.md)
+- [`cx.sessions()` differed from the hooks, in `on_start` and after a restore](the-list-of-sessions-differed-from-the-hooks.md)

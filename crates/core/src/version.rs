@@ -85,6 +85,11 @@ impl<const V: u32, T> Since<V, T> {
         self.0.as_ref()
     }
 
+    /// Changes the value, unless it is empty.
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Since<V, U> {
+        Since(self.0.map(change))
+    }
+
     /// For `skip_serializing_if`, in a record whose JSON must stay as it was while the field is empty.
     pub fn is_omitted(&self) -> bool {
         self.0.is_none() && LAYOUT.get().is_none()

@@ -14,6 +14,7 @@ use crate::api::tuning::turns::SMALL_BYTES;
 use crate::ids::NodeId;
 use crate::mail::{Envelope, IdleChannel, Mail, Outgoing, SessionMail};
 use crate::time::WallTime;
+use crate::version::Version;
 
 /// What a sweep tells an actor.
 #[derive(Clone, Copy)]
@@ -59,6 +60,7 @@ impl Actor {
         if !setup.keeps_closed_streams {
             runtime.letters.age_closed(setup, 1, ageing.time);
         }
+        runtime.letters.age_lost_counters(setup, ageing.time);
         let may_sleep = ageing.is_idle && !runtime.sessions.any_open();
         let sweeps = if may_sleep { 0 } else { setup.sweeps_to_expire + 1 };
         runtime.letters.sweep();
@@ -131,10 +133,10 @@ impl Actor {
         &mut self,
         setup: &Setup,
         envelope: Envelope,
-        time: WallTime,
+        (time, version): (WallTime, Version),
     ) -> Vec<Outgoing> {
         let mut report = Report::default();
-        self.note_time(time);
+        self.note_time(time, version);
         self.receive(setup, envelope, &mut report);
         report.outputs
     }

@@ -527,6 +527,59 @@ fn an_actor_that_is_deleted_for_good_sleeps_as_a_tombstone() {
 }
 
 #[test]
+fn only_a_later_copy_of_an_old_letter_is_doubted_by_an_actor_that_was_lost_awake() {
+    let (to, second): (Address, _) = ("text/2".parse().unwrap(), Duration::from_secs(1));
+    let is_parked = |written_at: WallTime, was_awake, is_a_repeat| {
+        let (mut writer, mut out) = (Node::new(), Vec::new());
+        writer.actor.runtime.take_over(&writer.setup);
+        writer.actor.runtime.time = written_at;
+        writer.actor.note_time(written_at, crate::version::Version::NEWEST);
+        let message = Message { name: "pay".into(), body: Bytes::new() };
+        let tell = vec![Output::Tell { to: to.clone(), message }];
+        let mut letter = letter_of(&mut writer, Input::LastTurn, tell).unwrap();
+        writer.actor.resend_letters(writer.setup.key, &mut out, crate::ids::Range::ALL);
+        if is_a_repeat
+            && let Some(Outgoing::ToActor(_, Mail::Letter { letter: copy, .. })) = out.pop()
+        {
+            letter = Input::Letter(copy);
+        }
+        let blank = in_place_of_a_lost_one(WallTime(0) + 5 * second, was_awake);
+        blank.runtime.obstacle(&writer.setup, &letter, Default::default()).is_some()
+    };
+    let (old, new) = (WallTime(0) + 4 * second, WallTime(0) + 6 * second);
+    assert!(is_parked(old, true, true));
+    assert!(
+        !is_parked(old, true, false) && !is_parked(old, false, true) && !is_parked(new, true, true)
+    );
+}
+
+fn in_place_of_a_lost_one(at: WallTime, was_awake: bool) -> Actor {
+    use crate::version::{Since, Version};
+
+    let counters = Since::new(Version::NEWEST, super::LostCounters::new(at, was_awake));
+    Actor::in_place_of_a_lost_one((crate::ids::ActorId(7), None), counters).unwrap().0
+}
+
+#[test]
+fn the_tombstone_of_a_lost_image_sleeps_for_a_day_and_outlasts_that_only_for_a_dead_node() {
+    let (mut setup, mut actor) = (Node::new().setup, in_place_of_a_lost_one(WallTime(0), false));
+    let crate::object_layout::Wake::ToForget(sleep) = actor.wake(WallTime(0)) else { panic!() };
+    let due = sleep.due.unwrap();
+    assert!(actor.is_at_rest() && due.since(WallTime(0)) >= Duration::from_secs(24 * 3600));
+    let is_blank =
+        [(WallTime(due.0 - 1), false), (due, true), (due, false)].map(|(time, keeps)| {
+            setup.keeps_closed_streams = keeps;
+            actor.age(
+                &setup,
+                super::Ageing { time, steady_time: time, is_idle: true },
+                &mut Vec::new(),
+            );
+            actor.is_blank()
+        });
+    assert_eq!(is_blank, [false, false, true]);
+}
+
+#[test]
 fn an_export_has_a_timer_that_waits_for_room() {
     let mut node = Node::new();
     wait_for_room_with(&mut node, "pay");

@@ -172,6 +172,11 @@ impl fmt::Display for ParkedInput {
 }
 
 impl Remedy {
+    /// The actor that it imports, if it is an import.
+    pub(crate) fn imported(&self) -> Option<&Address> {
+        if let Self::Import(import) = self { Some(&import.dump.actor) } else { None }
+    }
+
     /// Whether it drops the actor's state.
     pub fn ends_actor(&self) -> bool {
         match self {
@@ -288,9 +293,6 @@ pub struct ActorContents {
 impl OrderedRemedy {
     /// The actor that it treats, if it is ordered for this one. An import goes by its dump.
     pub(crate) fn subject(&self, named: &ActorName) -> ActorName {
-        match &self.remedy {
-            Remedy::Import(import) => ActorName::Address(import.dump.actor.clone()),
-            _ => named.clone(),
-        }
+        self.remedy.imported().cloned().map_or_else(|| named.clone(), ActorName::Address)
     }
 }

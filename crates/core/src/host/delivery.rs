@@ -16,6 +16,7 @@ use crate::encoding::Rope;
 use crate::ids::{ActorId, Range};
 use crate::log::{Payload, Piece};
 use crate::mail::{Envelope, Expiry, Mail, News, Outgoing, Receipt, SessionMail};
+use crate::object_layout::Snapshot;
 use crate::time::{Instant, WallTime};
 
 impl Host {
@@ -139,7 +140,7 @@ impl Host {
                     log.hold(cx, proof, &mut vec![refusal]);
                     return false;
                 }
-                self.create(log, id, address.clone());
+                self.create(log, id, Actor::new(address.clone()));
                 if let Mail::Letter { letter, .. } = &envelope.mail {
                     let slot = self.actors.get_mut(id).expect("it was just made");
                     slot.is_made_by_a_call =
@@ -160,8 +161,12 @@ impl Host {
         true
     }
 
-    pub(super) fn create(&mut self, log: &mut Journal, id: ActorId, address: Address) {
-        let (actor, snapshot) = Actor::new(address);
+    pub(super) fn create(
+        &mut self,
+        log: &mut Journal,
+        id: ActorId,
+        (actor, snapshot): (Actor, Snapshot),
+    ) {
         let image = snapshot.encode(Rope::default()).joined();
         let last_batch = log.append(&Piece::whole(id, Payload::Image, &image));
         let slot = Slot::newborn(actor, snapshot, last_batch);
@@ -188,8 +193,7 @@ impl Host {
     /// Drops mail for an actor whose image is lost, but learns from it the actor's address, and which
     /// writers to call back.
     fn refuse_for_lost(&mut self, cx: &mut Context, log: &mut Journal, envelope: &Envelope) {
-        if let Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } = &envelope.mail
-        {
+        if let Some(address) = envelope.mail.receiver() {
             self.actors.name_lost(envelope.to, address);
         }
         if matches!(envelope.mail, Mail::Letter { .. }) {
@@ -323,6 +327,7 @@ mod tests {
             content: Content::Tell(message, Life::default()),
             originator: Default::default(),
             salvaged_from: None,
+            repetition: Default::default(),
             may_not_create: false,
         };
         Mail::Letter { to, letter, is_probe: false, made_at: Some(made_at) }

@@ -67,7 +67,8 @@ impl Host {
         let Some(actor) = actor.filter(|it| it.is_only_relieved_by(&envelope.mail)) else {
             return Some(envelope);
         };
-        let outputs = actor.take_relief(&self.setup, envelope, cx.clock.time());
+        let outputs =
+            actor.take_relief(&self.setup, envelope, (cx.clock.time(), cx.view.version()));
         if actor.is_due_a_look() || actor.waiting() > 0 {
             self.actors.make_ready(id);
         }

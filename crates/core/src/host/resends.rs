@@ -76,7 +76,7 @@ impl Resends {
         };
         if let Some(actor) = &mut slot.actor {
             let (key, mut outputs) = (cx.view.address_key(), Vec::new());
-            actor.note_time(cx.clock.time());
+            actor.note_time(cx.clock.time(), cx.view.version());
             match reason {
                 Resend::To(range) => actor.resend_letters(key, &mut outputs, range),
                 Resend::Tick => {

@@ -104,6 +104,7 @@ mod tests {
             content: Content::Goodbye,
             originator: Default::default(),
             salvaged_from: None,
+            repetition: Default::default(),
             may_not_create: false,
         };
         let mail = Mail::Letter { to, letter, is_probe: false, made_at: Some(cx.clock.time()) };

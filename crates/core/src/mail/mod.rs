@@ -257,9 +257,30 @@ pub(crate) struct Letter {
     pub(crate) originator: Originator,
     /// The time that a salvage took its sender back to, if it was written by then.
     pub(crate) salvaged_from: Option<WallTime>,
+    /// Absent from its first copy, which can't have run.
+    pub(crate) repetition: Since<21, Repetition>,
     /// Whether it is the call of a player who has created too many actors on its receiver's node.
     #[serde(skip)]
     pub(crate) may_not_create: bool,
+}
+
+/// What a receiver that has lost its counters must know of a later copy of a letter.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Repetition {
+    /// The letter was written no earlier than this second since 1970. As bytes, it makes no envelope larger.
+    since: [u8; 4],
+    /// Whether its writer has been rebuilt since, and so has forgotten any acknowledgement of it.
+    pub(crate) came_with_the_image: bool,
+}
+
+impl Repetition {
+    pub(crate) fn new(since: WallTime, came_with_the_image: bool) -> Self {
+        Self { since: ((since.0 / 1_000_000) as u32).to_le_bytes(), came_with_the_image }
+    }
+
+    pub(crate) fn since(self) -> WallTime {
+        WallTime(u64::from(u32::from_le_bytes(self.since)) * 1_000_000)
+    }
 }
 
 /// A tell or an ask names its sender's life, and what comes back for it names the same.
@@ -469,6 +490,14 @@ impl Envelope {
 }
 
 impl Mail {
+    /// Its actor's address, if it may create that actor.
+    pub(crate) fn receiver(&self) -> Option<&Address> {
+        match self {
+            Self::Join { actor: address, .. } | Self::Letter { to: address, .. } => Some(address),
+            _ => None,
+        }
+    }
+
     /// Whether a client has sent it, or a player has set it off.
     pub(crate) fn is_for_a_client(&self) -> bool {
         match self {

@@ -44,13 +44,15 @@ impl World {
         Ok(page.actors.iter().any(|it| it.id == from))
     }
 
-    /// Its actors have a new owner then, which is yet to get their images.
-    fn crash_with_a_slow_store(&mut self) -> Verdict {
+    /// The actor has a new owner then, which is yet to get its image.
+    fn crash_with_a_slow_store(&mut self, actor: u32) -> Verdict {
         self.power_off(HOME)?;
         self.until_step("accepted")?;
         self.objects.gets_take = 2 * SECOND;
-        self.until_step("opened")?;
-        self.run_for(100 * MILLISECOND)
+        while self.owner(actor)? == HOME {
+            self.run_for(10 * MILLISECOND)?;
+        }
+        Ok(())
     }
 }
 
@@ -59,7 +61,7 @@ fn an_end_that_a_checkpoint_has_is_known_at_once_after_a_crash() {
     tell_with(keep_tombstones_awake, |world| {
         world.end_a_match()?;
         world.run_for(A_ROUND)?;
-        world.crash_with_a_slow_store()?;
+        world.crash_with_a_slow_store(MATCH)?;
         let (began, owner) = (world.now(), world.owner(MATCH)?);
         ensure!(!world.is_listed(MATCH)?, Contract, "an ended actor is listed");
         let status = world.status(owner)?;
@@ -74,7 +76,7 @@ fn an_end_that_a_checkpoint_has_is_known_at_once_after_a_crash() {
 fn a_list_waits_for_an_end_that_only_the_log_has() {
     tell_with(keep_tombstones_awake, |world| {
         world.end_a_match()?;
-        world.crash_with_a_slow_store()?;
+        world.crash_with_a_slow_store(MATCH)?;
         ensure!(!world.is_listed(MATCH)?, Contract, "an ended actor is listed");
         world.objects.gets_take = 0;
         Ok(())
@@ -128,7 +130,7 @@ fn members_that_have_ended_fill_no_group_after_a_crash() {
         seats.into_iter().for_each(|(player, it)| world.say(player, it, Deed::End, true));
         start(world, 0..0)?;
         start(world, MAX_GROUP..MAX_GROUP * 3 / 2)?;
-        world.crash_with_a_slow_store()?;
+        world.crash_with_a_slow_store(GROUPED)?;
         let (player, log) = (world.add_plain_player_at(0), world.players.logs.len());
         let channel = world.join(player, member(9 * MAX_GROUP), false);
         world.say(player, channel, Deed::Nothing, true);

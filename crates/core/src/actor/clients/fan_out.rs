@@ -91,6 +91,7 @@ fn a_player_pays_for_its_call_as_for_its_message() {
         content: Content::Goodbye,
         originator: Originator::of(&Client { subject: "eve".into(), ..Client::default() }),
         salvaged_from: None,
+        repetition: Default::default(),
         may_not_create: false,
     });
     assert!(payer_of(&call, &Sessions::default(), false) == Some(SubjectId::of("eve")));

@@ -1,5 +1,6 @@
 //! The actor's state in memory and as bytes, and the way from each to the other.
 
+mod blank;
 pub(super) mod delta;
 pub(super) mod dump;
 pub(super) mod fallback;

@@ -231,8 +231,9 @@ impl RuntimeState {
         key: AddressKey,
         out: &'a mut Vec<Outgoing>,
     ) -> (&'a mut Letters, Post<'a>) {
-        let time = self.letters.time();
-        (&mut self.letters, Post { me: &self.address, key, time, out })
+        let (time, version) = (self.letters.time(), self.letters.version);
+        let is_taken_over = self.is_taken_over;
+        (&mut self.letters, Post { me: &self.address, key, time, version, is_taken_over, out })
     }
 
     /// The outputs that a new owner must send again. Sessions aren't among them: their gateways
@@ -693,6 +694,7 @@ mod tests {
             content: Content::Tell(message(), Life::default()),
             originator: Originator::of(&Client { subject: "eve".into(), ..Client::default() }),
             salvaged_from: None,
+            repetition: Default::default(),
             may_not_create: false,
         })
     }

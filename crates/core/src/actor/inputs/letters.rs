@@ -15,11 +15,13 @@ use std::time::Duration;
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
+use super::lost_counters::LostCounters;
 use crate::actor::Setup;
 use crate::api::tuning::actors::{LETTER_WINDOW_BYTES, SMALL_BACKLOG_BYTES};
 use crate::ids::{ActorId, AddressKey, Range, StreamId};
-use crate::mail::{Content, Letter, Mail, Originator, Outgoing};
+use crate::mail::{Content, Letter, Mail, Originator, Outgoing, Repetition};
 use crate::time::WallTime;
+use crate::version::{Since, Version};
 
 type OutletId = (ActorId, StreamId);
 
@@ -29,6 +31,7 @@ pub(in crate::actor) struct Letters {
     outlets: BTreeMap<OutletId, Box<Outlet>>,
     /// When it last forgot a stream, or else had its first turn, before which an actor of its address may have.
     forgot_at: Option<WallTime>,
+    pub(in crate::actor) lost: Since<21, LostCounters>,
     /// The weight of all unacknowledged letters.
     pub(in crate::actor) unacked_bytes: usize,
     /// Whether a stream has ended since the last snapshot, which would say its goodbye again.
@@ -43,6 +46,11 @@ pub(in crate::actor) struct Letters {
     /// The latest time that it has heard of.
     #[serde(skip)]
     time: WallTime,
+    #[serde(skip)]
+    last_turn: WallTime,
+    /// The cluster's version, as far as it has heard.
+    #[serde(skip)]
+    pub(in crate::actor) version: Version,
 }
 
 /// How much of an actor's letters a receiver may leave unacknowledged, before it is backlogged.
@@ -58,6 +66,9 @@ pub(in crate::actor) struct Post<'a> {
     pub(in crate::actor) me: &'a Address,
     pub(in crate::actor) key: AddressKey,
     pub(in crate::actor) time: WallTime,
+    pub(in crate::actor) version: Version,
+    /// Until then, all its letters have come with its image.
+    pub(in crate::actor) is_taken_over: bool,
     pub(in crate::actor) out: &'a mut Vec<Outgoing>,
 }
 
@@ -96,6 +107,12 @@ struct Outlet {
     /// Acknowledgements are not logged, so these may have run long ago.
     #[serde(skip)]
     doubted_bytes: usize,
+    /// How many letters were written since the image was loaded.
+    #[serde(skip)]
+    written_since: usize,
+    /// When its first letter was written. It is 0 if that was before the image's snapshot.
+    #[serde(skip)]
+    opened_at: WallTime,
 }
 
 impl Letters {
@@ -141,7 +158,9 @@ impl Letters {
 
     /// Notes that all letters so far came with the image.
     pub(in crate::actor) fn doubt_all(&mut self) {
-        self.outlets.values_mut().for_each(|outlet| outlet.doubted_bytes = outlet.unacked_bytes);
+        for outlet in self.outlets.values_mut() {
+            (outlet.doubted_bytes, outlet.written_since) = (outlet.unacked_bytes, 0);
+        }
         self.doubted = (self.unacked_bytes, 0);
         self.large =
             self.outlets.iter().filter(|(_, it)| it.is_large()).map(|(id, _)| *id).collect();
@@ -193,7 +212,11 @@ impl Letters {
     }
 
     pub(in crate::actor) fn ran(&mut self, post: &mut Post, letter: &Letter) {
+        let may_be_uncounted = self.may_be_uncounted(letter);
         let inlet = self.inlets.entry(letter.stream).or_default();
+        // The letters after one that is surely new are new too.
+        inlet.may_be_forgotten &= letter.salvaged_from.is_some();
+        inlet.may_be_forgotten |= may_be_uncounted;
         inlet.ran = letter.seq;
         inlet.closed_ms = matches!(letter.content, Content::Goodbye).then_some(0);
         post.acknowledge(letter, letter.seq);
@@ -201,6 +224,7 @@ impl Letters {
 
     pub(in crate::actor) fn note_turn(&mut self, time: WallTime) {
         self.forgot_at.get_or_insert(time);
+        self.last_turn = time;
     }
 
     /// Whether a salvage has brought the letter back, and its stream may have been forgotten since. That
@@ -215,6 +239,31 @@ impl Letters {
         match self.inlets.get(&letter.stream).filter(|inlet| inlet.ran > 0) {
             Some(inlet) => inlet.may_be_forgotten,
             None => self.forgot_at.unwrap_or(now) > since + timeout / 2,
+        }
+    }
+
+    /// Whether the letter may have run before the actor's counters were [lost](super::lost_counters).
+    pub(in crate::actor) fn may_be_uncounted(&self, letter: &Letter) -> bool {
+        let is_unsure = |inlet: &Inlet| inlet.ran == 0 || inlet.may_be_forgotten;
+        self.lost.get().is_some_and(|it| it.may_have_counted(letter))
+            && self.inlets.get(&letter.stream).is_none_or(is_unsure)
+    }
+
+    /// Spares the log what only an actor with lost counters needs.
+    pub(in crate::actor) fn drop_needless_repetition(&self, letter: &mut Letter) {
+        if self.lost.get().is_none() {
+            letter.repetition = Since::default();
+        }
+    }
+
+    pub(in crate::actor) fn renew_lost_counters(&mut self, now: WallTime) {
+        self.lost = self.lost.map(|it| it.renewed(now));
+    }
+
+    /// A writer on a dead node can't close its streams, so the loss isn't forgotten meanwhile.
+    pub(in crate::actor) fn age_lost_counters(&mut self, setup: &Setup, now: WallTime) {
+        if !setup.keeps_closed_streams && self.lost.get().is_some_and(|it| it.kept_until <= now) {
+            self.lost = Since::default();
         }
     }
 
@@ -245,7 +294,8 @@ impl Letters {
     ) {
         let receiver = post.key.id_of(&to);
         let id = self.open_stream(receiver).unwrap_or((receiver, StreamId(random.u64(..))));
-        let outlet = self.outlets.entry(id).or_insert_with(|| Box::new(Outlet::new(to)));
+        let outlet =
+            self.outlets.entry(id).or_insert_with(|| Box::new(Outlet::new(to, self.last_turn)));
         outlet.idle_sweeps = 0;
         self.unacked_bytes += outlet.push(post, id, letter);
         self.large.extend(outlet.is_large().then_some(id));
@@ -406,7 +456,7 @@ impl Letters {
 }
 
 impl Outlet {
-    fn new(to: Address) -> Self {
+    fn new(to: Address, opened_at: WallTime) -> Self {
         Self {
             to,
             acked: 0,
@@ -419,6 +469,8 @@ impl Outlet {
             in_flight: (0, 0),
             stalled_ticks: 0,
             doubted_bytes: 0,
+            written_since: 0,
+            opened_at,
         }
     }
 
@@ -441,7 +493,15 @@ impl Outlet {
         let weight = letter.0.weight();
         self.unacked_bytes += weight;
         self.unacked.push_back(letter);
+        self.written_since += 1;
+        let sent = post.out.len();
         self.send(post, id);
+        if self.in_flight.0 == self.unacked.len()
+            && let Some(Outgoing::ToActor(_, Mail::Letter { letter, .. })) =
+                post.out[sent..].last_mut()
+        {
+            letter.repetition = Since::default();
+        }
         weight
     }
 
@@ -462,6 +522,9 @@ impl Outlet {
         let (content, originator) = self.unacked[self.in_flight.0 - 1].clone();
         let (from, (count, time)) = (post.me.clone(), self.salvaged);
         let salvaged_from = (self.in_flight.0 <= count).then_some(time);
+        let written_since = if post.is_taken_over { self.written_since } else { 0 };
+        let came_with_the_image = self.in_flight.0 + written_since <= self.unacked.len();
+        let repetition = Repetition::new(self.opened_at, came_with_the_image);
         let letter = Letter {
             from,
             stream,
@@ -470,6 +533,7 @@ impl Outlet {
             content,
             originator,
             salvaged_from,
+            repetition: Since::new(post.version, repetition),
             may_not_create: false,
         };
         let mail = Mail::Letter { to: self.to.clone(), letter, is_probe, made_at: Some(post.time) };
@@ -490,11 +554,15 @@ mod tests {
 
     use super::*;
 
+    fn post<'a>(me: &'a Address, out: &'a mut Vec<Outgoing>) -> Post<'a> {
+        let (key, time, version) = (AddressKey(0), WallTime(0), Version::NEWEST);
+        Post { me, key, time, version, is_taken_over: true, out }
+    }
+
     /// Writes letters with these names, and delivers all mail. Returns the names of those that ran.
     fn exchange(sender: &mut Letters, receiver: &mut Letters, names: &[&str]) -> Vec<String> {
         let (me, out) = (&"room/1".parse().unwrap(), &mut Vec::new());
-        let (post, mut ran) =
-            (&mut Post { me, key: AddressKey(0), time: WallTime(0), out }, Vec::new());
+        let (post, mut ran) = (&mut post(me, out), Vec::new());
         sender.resend(post, |_| true);
         for &name in names {
             let content = Content::Tell(
@@ -535,7 +603,7 @@ mod tests {
                 Message { name: name.into(), body: Default::default() },
                 Default::default(),
             );
-            let post = &mut Post { me, key: AddressKey(0), time: WallTime(0), out };
+            let post = &mut post(me, out);
             sender.write(
                 post,
                 me.clone(),

@@ -293,7 +293,8 @@ impl Actor {
                 }
             }
             Mail::Session(id, _, mail) => self.receive_from_gateway(setup, id, via, mail, report),
-            Mail::Letter { letter, is_probe, made_at, .. } => {
+            Mail::Letter { mut letter, is_probe, made_at, .. } => {
+                letters.drop_needless_repetition(&mut letter);
                 if made_at.is_none() && letters.would_open_a_stream(&letter) {
                     letters.call_back(&mut post, (setup.key.id_of(&letter.from), letter.stream));
                 } else if letters.admit(&mut post, &letter) {

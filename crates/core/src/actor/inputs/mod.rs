@@ -2,6 +2,7 @@
 
 pub(super) mod backlog;
 pub(super) mod letters;
+pub(super) mod lost_counters;
 pub(super) mod mailbox;
 pub(super) mod parking;
 pub(super) mod quotas;

@@ -40,6 +40,11 @@ impl RuntimeState {
                               Discard it if it has, and retry it if not; that sender's later letters wait";
                 return Some(Failure::new(Code::Expired, reason));
             }
+            Input::Letter(it) if it.content.can_go_back() && self.letters.may_be_uncounted(it) => {
+                let reason = "it may have run already, before an operator gave up this actor's lost state. \
+                              Discard it if it has, and retry it if not; that sender's later letters wait";
+                return Some(Failure::new(Code::Expired, reason));
+            }
             Input::Letter(Letter { content: Content::DoubtfulAnswer { life, .. }, .. })
                 if *life == self.life =>
             {

@@ -374,11 +374,14 @@ impl Visit {
         let (setup, chores, now) = (runner.setup, self.chores, self.now.instant);
         actor.runtime.parked_letter_timeout = setup.parked_letter_timeout;
         let Some((generation, deadline)) = self.lease else { return };
+        let imported = self.remedy.iter().filter_map(|it| it.remedy.imported());
+        let addresses = imported.chain(self.mail.iter().filter_map(|it| it.mail.receiver()));
+        actor.learn_its_address(addresses, &mut report.entries);
         actor.runtime.take_over(setup);
         actor.runtime.check_time(self.time, &mut report.entries);
         // This node's clock has yet to witness the time of an actor that has only just been loaded.
         let time = self.time.max(actor.time());
-        actor.runtime.letters.note_time(time);
+        actor.note_time(time, self.terms.version);
         let (random, terms) = (fastrand::Rng::with_seed(self.seed), &self.terms);
         let run = &mut Run {
             runner,

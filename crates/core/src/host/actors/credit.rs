@@ -368,6 +368,7 @@ mod tests {
                 content: Content::Tell(message, Life::default()),
                 originator: Default::default(),
                 salvaged_from: None,
+                repetition: Default::default(),
                 may_not_create: false,
             };
             let (mail, others) =

@@ -266,6 +266,8 @@ impl Actors {
     ) {
         cx.clock.witness(actor.time());
         let slot = self.by_id.get_mut(&id).expect("it is awake");
+        // One that has taken the place of a lost actor may have learnt its address.
+        slot.address.take_if(|it| slot.is_tombstone && it != actor.address());
         slot.is_loaded = actor.is_loaded();
         let lives = slot.followed.is_empty().then_some(!actor.is_tombstone());
         if slot.lives() != lives {

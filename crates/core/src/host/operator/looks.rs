@@ -141,12 +141,14 @@ impl Host {
         let mut actors = BTreeMap::new();
         for id in found {
             let summary = self.summary(cx, id);
+            if summary.condition == Condition::Ended && summary.parked_inputs == 0 {
+                continue;
+            }
             if let Some(place) = self.storage.catalog().get(id).filter(|_| summary.actor.is_none())
             {
                 look.fetcher.peek(id, place.first, Snapshot::LEDGER_OFFSET + ADDRESS_BYTES);
             }
-            let is_listed = summary.condition != Condition::Ended || summary.parked_inputs > 0;
-            actors.extend(is_listed.then_some((id, summary)));
+            actors.insert(id, summary);
         }
         look.step = Step::Listing(actors, id_after(last));
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use decant_wire::Address;
 
-use crate::actor::try_dump;
+use crate::actor::{Actor, LostCounters, try_dump};
 use crate::api::actors::{ActorName, OrderedRemedy, ParkedAction, ParkedOrder, Remedy};
 use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
@@ -18,6 +18,7 @@ use crate::host::{Host, Journal};
 use crate::ids::{ActorId, Range};
 use crate::jobs::JobResult;
 use crate::time::Instant;
+use crate::version::Since;
 
 pub(super) struct Treatment {
     ticket: Ticket,
@@ -131,7 +132,7 @@ impl Host {
         match (&ordered.remedy, self.actors.stopped(id)) {
             // An actor that doesn't exist yet must not obey a void order later.
             (Remedy::Import(_) | Remedy::Settle(_), _) if !self.has(id) => {
-                self.create(log, id, address.clone().ok_or(Refusal::NoSuchActor)?)
+                self.create(log, id, Actor::new(address.clone().ok_or(Refusal::NoSuchActor)?))
             }
             _ if !self.has(id) => return Err(Refusal::NoSuchActor),
             (Remedy::Resume, None) => return Err(Refusal::NotHalted),
@@ -201,15 +202,18 @@ impl Host {
             slot.remedy = None;
             still_stopped.map(Err)
         } else if may_give_up && !is_late && self.shards.is_at_home(id) {
-            // Its counters are lost too. Senders go on from what was acknowledged to them.
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
+            let was_awake = slot.image.bytes() > 0 || self.storage.was_awake_when_stored(id);
+            let counters =
+                Since::new(cx.view.version(), LostCounters::new(cx.clock.time(), was_awake));
+            let address = treatment.address.clone().or_else(|| slot.address.clone());
             self.forget(cx, log, id);
             self.actors.group_sizes.forget(Range::only(id));
-            let Some(address) = treatment.address.clone() else {
+            // A blank actor takes its place, to bear the order, and the mark or the imported state.
+            let Some(blank) = Actor::in_place_of_a_lost_one((id, address), counters) else {
                 return Some(Ok(()));
             };
-            // A blank actor takes its place, to bear the order, and the mark or the imported state.
-            self.create(log, id, address);
+            self.create(log, id, blank);
             self.actors.get_mut(id).expect("it was just made").remedy = Some(ordered);
             self.actors.make_ready(id);
             None

@@ -1,0 +1,105 @@
+//! An operator gives up an image that the store has lost, and the actor's counters of letters with it.
+
+use decant_core::api::actors::{ActorName, Remedy};
+use decant_core::api::operator::Command;
+
+use super::stage::{A_ROUND, KEEPER, SAVED, Seat, plan, seeds};
+use crate::Trace;
+use crate::agenda::SECOND;
+use crate::check::{Input, Verdict, Violation, ensure};
+use crate::game::{Deed, address};
+use crate::world::{Host, World};
+
+const WRITER: u32 = KEEPER;
+const RECEIVER: u32 = SAVED;
+const WRITERS_HOME: Host = 1;
+const RECEIVERS_HOME: Host = 2;
+
+/// The judge knows of no lost image, so these stories count for themselves.
+fn tell_unjudged(story: impl Fn(&mut World) -> Verdict) {
+    for seed in seeds().take(3) {
+        let world = &mut World::new(plan(seed), Trace::Story);
+        world.found().and_then(|()| story(world)).unwrap();
+    }
+}
+
+fn letter() -> Deed {
+    Deed::Tell(RECEIVER, Deed::Nothing.into())
+}
+
+impl World {
+    /// Three letters run, and their receiver falls asleep and loses its object. Their writer keeps its stream open.
+    fn write_and_lose_the_receiver(&mut self) -> Result<Seat, Violation> {
+        self.place(WRITER, WRITERS_HOME)?;
+        self.place(RECEIVER, RECEIVERS_HOME)?;
+        let seat = self.sit(WRITER)?;
+        // A large state is rarely written whole, which would save the acknowledgements too.
+        self.ask(seat, Deed::Resize(50_000))?;
+        self.run_for(SECOND)?;
+        (0..3).try_for_each(|_| self.ask(seat, letter()))?;
+        self.ask_and_let_sleep(RECEIVER, Deed::Nothing)?;
+        self.run_for(A_ROUND)?;
+        let home = self.node_on(RECEIVERS_HOME).expect("it runs").to_string();
+        for key in self.packs().iter().filter(|it| it.contains(&home)) {
+            self.objects.stored.remove(key);
+        }
+        self.objects.was_damaged = true;
+        Ok(seat)
+    }
+
+    fn give_up(&mut self, actor: ActorName, remedy: Remedy) -> Verdict {
+        self.ask_owner(Command::Treat(actor, remedy))?;
+        self.history().note_deletion(&address(RECEIVER));
+        Ok(())
+    }
+
+    /// How many letters have run at the receiver, and how many are parked there.
+    fn fates(&mut self) -> Result<(usize, u32), Violation> {
+        self.run_for(10 * SECOND)?;
+        let is_letter = |it: &Input| matches!(it, Input::Letter { .. });
+        let ran =
+            self.history().count_turns(|it| it.actor == address(RECEIVER) && is_letter(&it.input));
+        Ok((ran, self.parked_at(RECEIVER)?))
+    }
+}
+
+#[test]
+fn letters_that_may_have_run_in_a_lost_image_are_parked_and_do_not_run_again() {
+    let remedies = [Remedy::Delete, Remedy::Reset];
+    for (remedy, by_id) in remedies.iter().flat_map(|it| [(it, false), (it, true)]) {
+        tell_unjudged(|world| {
+            world.write_and_lose_the_receiver()?;
+            let name = match by_id {
+                true => {
+                    ActorName::Id(world.plan.config.fresh_address_key.id_of(&address(RECEIVER)))
+                }
+                false => ActorName::Address(address(RECEIVER)),
+            };
+            world.give_up(name, remedy.clone())?;
+            world.run_for(A_ROUND)?;
+            match by_id == (*remedy == Remedy::Reset) {
+                true => world.power_off(WRITERS_HOME)?,
+                false => world.place(WRITER, 3)?,
+            }
+            let fates = world.fates()?;
+            ensure!(fates == (3, 3), OnceInOrder, "after {remedy:?}, {fates:?} ran and are parked");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_letter_that_has_waited_for_a_lost_sleeper_runs_once_that_is_reset() {
+    tell_unjudged(|world| {
+        let seat = world.write_and_lose_the_receiver()?;
+        world.ask(seat, letter())?;
+        world.run_for(A_ROUND)?;
+        world.give_up(ActorName::Address(address(RECEIVER)), Remedy::Reset)?;
+        let before_the_move = world.fates()?;
+        world.send_from(seat, letter())?;
+        world.place(WRITER, 3)?;
+        let fates = [before_the_move, world.fates()?];
+        ensure!(fates == [(4, 0), (5, 0)], OnceInOrder, "{fates:?} ran and are parked");
+        Ok(())
+    });
+}
