@@ -646,3 +646,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A slot that had ended or never started was taken for an actor](a-slot-was-taken-for-an-actor.md)
 - [One player filled a pool with its own members](one-player-filled-a-pool.md)
 - [`cx.sessions()` differed from the hooks, in `on_start` and after a restore](the-list-of-sessions-differed-from-the-hooks.md)
+- [An arriving shard made too large a batch](an-arriving-shard-made-too-large-a-batch.md)
