@@ -123,10 +123,8 @@ fn members_run_in_their_anchors_pool() {
         plan.pools.of_games = [&[("room", "big")]; 2];
     };
     tell_balanced(plan, |world| {
-        // No anchor is awake.
-        let members = world.plan.numbers().filter(|it| address(*it).is_member());
-        let members = Vec::from_iter(members);
-        world.seat_many(members.iter().copied())?;
+        // The members' own kinds prefer no pool.
+        world.seat_many(world.plan.numbers())?;
         world.until_placed()
     });
 }

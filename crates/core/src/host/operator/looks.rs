@@ -175,9 +175,13 @@ impl Host {
 
     fn summary(&self, cx: &Context, id: ActorId) -> ActorSummary {
         let (slot, stopped) = (self.actors.get(id), self.actors.stopped(id));
+        let parked_inputs =
+            self.actors.agenda.parked(Range::only(id)).map(|(_, count)| count).sum();
         let condition = match (stopped.map(|it| &it.why), slot) {
             (Some(why), _) if why.is_wait() => Condition::Waiting,
             (Some(_), _) => Condition::Halted,
+            // It is listed for its parked inputs, and so says where those are.
+            (None, None) if parked_inputs > 0 => Condition::Asleep,
             _ if self.actors.is_tombstone(id) => Condition::Ended,
             (None, Some(slot)) if !slot.is_asleep() => Condition::Awake,
             _ => Condition::Asleep,
@@ -195,7 +199,7 @@ impl Host {
             condition,
             why: stopped.map(|it| it.why.to_string()),
             bytes,
-            parked_inputs: self.actors.agenda.parked(Range::only(id)).map(|(_, count)| count).sum(),
+            parked_inputs,
         }
     }
 
