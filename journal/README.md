@@ -29,6 +29,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [One patch for several turns](groups.md): why a stage of 8,000 fell a minute behind, when turns are grouped, and what a visit costs.
 - [Views that store nothing](views.md): how clients mirror a state, catch up, and go on through a drain.
 - [Finding actors](tags.md): an index beside each catalog against index actors, and why no turn logs its tags.
+- [Queries wait their turn](queries-wait-their-turn.md): windows in place of repeats by the clock, and who pays for a query.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [Fair overload](fair-overload.md): why some rooms starved, and putting players before background work.
 - [Hubs](hubs.md): what grew with the size of a room, a broadcast or a door.

@@ -332,6 +332,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [After a salvage, a job ran twice](a-job-ran-twice-after-a-salvage.md)
 - [After a salvage, a repeating job never ran again](a-job-never-ran-again-after-a-salvage.md)
 - [After a salvage, letters of turns that weren't lost ran twice](salvage-repeats-letters.md)
+- [After a short pause, queries repeated themselves into a collapse](queries-repeated-themselves-into-a-collapse.md)
 - [After a step of the cluster's clock, a call with a key ran twice](a-step-of-the-clock-dropped-receipts.md)
 - [After one failed shared check, a hot replayed room fell behind for good](a-room-stayed-careful.md)
 - [After the upgrade, one machine's former clock set the cluster's](an-old-actors-time-set-the-clusters-clock.md)
@@ -504,6 +505,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [One player's closed sessions slowed a whole room](closed-sessions-slowed-a-room.md)
 - [One player's desk kept 511 MiB](one-players-desk-kept-511-mib.md)
 - [One player's name broke every TypeScript client in the room](a-name-that-broke-typescript.md)
+- [One player's queries took a node to 3 GB, and stalled all others](one-players-queries-stalled-a-node.md)
 - [One player's timers filled a node by way of many actors](timers-spread-over-actors.md)
 - [One player's timers filled a node, and its parked inputs stopped others](timers-filled-a-node.md)
 - [One silent name server still took the bucket away for good](a-silent-name-server-took-the-store.md)

@@ -23,6 +23,7 @@ mod detours;
 mod directory_updates;
 mod doors;
 mod encoding;
+mod fair_lines;
 #[cfg(test)]
 mod formats;
 mod front;

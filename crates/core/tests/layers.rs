@@ -9,7 +9,7 @@ const LAYERS: &[&[&str]] = &[
     &["ids"],
     &["range_map", "pool"],
     &["api"],
-    &["queue"],
+    &["queue", "fair_lines"],
     &["mail", "cluster", "object_layout"],
     &["load", "actor", "requests", "stop_record", "admission"],
     &["peer", "jobs"],

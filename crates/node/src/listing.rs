@@ -1,10 +1,10 @@
-//! Carries out the effects by which a job [lists](ListKind) actors and a handler [finds](Find) them, as an operator would.
+//! Carries out the effects by which a job [lists](ListKind) actors and a handler [finds](AdmittedFind) them, as an operator would.
 
 use std::{pin::Pin, sync::Arc};
 
 use decant_admin::Reloader;
 use decant_core::{
-    api::{listing::ListKind, operator::Command, tags::Find},
+    api::{listing::ListKind, tags::AdmittedFind},
     ids::EffectId,
 };
 use decant_wire::{Address, Message, typed, typed::Message as _};
@@ -29,13 +29,9 @@ impl EffectRunner for WithListing {
         key: EffectId,
         work: Message,
     ) -> Pin<Box<dyn Future<Output = Message> + Send>> {
-        if work.name == Find::NAME {
+        if let Some((command, find)) = AdmittedFind::of(&work).map(AdmittedFind::open) {
             let admin = self.admin.clone();
-            return Box::pin(async move {
-                let find: Find = typed::decode_whole(&work.body).expect("a context wrote it");
-                let reply = admin.ask(Command::Find(find.query.clone())).await;
-                find.answer(reply)
-            });
+            return Box::pin(async move { find.answer(admin.ask(command).await) });
         }
         if work.name != ListKind::NAME || !actor.kind().starts_with(Address::RESERVED) {
             return self.game.run(actor, key, work);

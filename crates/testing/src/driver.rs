@@ -11,7 +11,7 @@ use decant_core::api::config::{Config, Identity};
 use decant_core::api::game::Instance;
 use decant_core::api::listing::ListKind;
 use decant_core::api::operator::{Command, Location, NodeStatus, Notice, Refusal, Reply, Ticket};
-use decant_core::api::tags::{Find, Found, Query};
+use decant_core::api::tags::{AdmittedFind, Find, Found, Query};
 use decant_core::api::tuning::actors::LONGEST_SWEEP;
 use decant_core::driver::{Action, Event};
 use decant_core::ids::{ActorId, ConnectionId, DiskId, NodeId};
@@ -369,10 +369,9 @@ impl Driver {
             Action::RunEffect { actor, address, effect: id, work, .. }
                 if work.name == Find::NAME =>
             {
-                let find: Find = typed::decode(&work.body).expect("a context wrote it");
+                let (command, find) = AdmittedFind::of(&work).expect("it has that name").open();
                 let ticket = Ticket(self.finds.last_key_value().map_or(1, |(last, _)| last.0 + 1));
-                self.cluster
-                    .post(self.node.id, Event::Command(ticket, Command::Find(find.query.clone())));
+                self.cluster.post(self.node.id, Event::Command(ticket, command));
                 self.finds.insert(ticket, (Effect { actor, address, id, work }, find));
             }
             Action::RunEffect { actor, address, effect, work, .. } => {

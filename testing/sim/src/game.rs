@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use decant_core::api::game::{Call, Game, Instance, LoadError, Output, Repeat, Sender, Turn};
+use decant_core::api::tags::Find;
 use decant_core::api::views::ViewKind;
 use decant_core::ids::{AskId, EffectId, NodeId, SessionId, TimerId};
+use decant_wire::typed::Message as _;
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
@@ -135,6 +137,8 @@ pub(crate) enum Deed {
     Fetch(usize),
     /// Never returns, in yet another handler. Only stories do this.
     Freeze,
+    /// Starts so many effects that its host takes for queries. Only stories do this.
+    Find(u16),
 }
 
 /// An input that an actor brings on itself.
@@ -463,6 +467,13 @@ impl Actor<'_> {
             (Deed::Both(first, second), _) => {
                 self.act(first, id, session, turn);
                 return self.act(second, id, session, turn);
+            }
+            (&Deed::Find(count), _) => {
+                let work = Message { name: Find::NAME.into(), ..note(&Deed::Nothing) };
+                let find =
+                    |_| Output::Effect { id: EffectId(turn.random.u128(..)), work: work.clone() };
+                let finds = Vec::from_iter((0..count).map(find));
+                return turn.outputs.extend(finds);
             }
             (Deed::Flood(to), _) => {
                 let tell = Deed::Tell(*to, Box::new(Deed::bulk()));

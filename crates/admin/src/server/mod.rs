@@ -53,6 +53,7 @@ pub(crate) fn extra_time(command: &Command) -> Duration {
         Command::Move { hold_ms, .. } => move_time(hold_ms),
         Command::ListActors(_)
         | Command::Find(_)
+        | Command::FindFor(..)
         | Command::ShowActor(_)
         | Command::PeekAtActor(_)
         | Command::FinishUpgrade

@@ -55,6 +55,8 @@ pub enum Command {
     ListActors(ListRequest),
     /// Replies with the actors of the whole cluster that were [`Found`].
     Find(Query),
+    /// The same for an actor.
+    FindFor(Query, super::tags::Origin),
     /// Replies with [`ActorDetails`]. It neither creates nor wakes the actor.
     ShowActor(ActorName),
     /// The same for a test, at once, and with the turns that a real-time actor may yet take back.

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Write};
 
 use decant_data::data;
+use decant_wire::typed::{self, Message as _};
 use decant_wire::{Code, Failure, Message, message};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::operator::{Refusal, Reply};
+use super::operator::{Command, Refusal, Reply};
 use super::tuning::tags::{FOUND_AT_ONCE, MAX_TAG_BYTES, MAX_TAGS, MAX_TAGS_BYTES};
 
 /// What one build of the game says of a kind that has tags.
@@ -144,7 +145,7 @@ pub struct Found {
     pub actors: Vec<Hit>,
     /// Where the next page begins, if this one is full.
     pub next: Option<String>,
-    /// If not, some actors may be missing: a node gave no answer in 10 s, a release that changes the tags has yet
+    /// If not, some actors may be missing: a node gave no answer or had no time in 10 s, a release that changes the tags has yet
     /// to reach all nodes and sleepers, or some actor's state can't be read.
     pub complete: bool,
 }
@@ -169,6 +170,42 @@ pub struct Find {
 }
 message!(Find, "(find)" => Answered);
 
+/// Whose a query is, and how much of its time is gone.
+#[data]
+#[derive(Debug, Default, Copy, PartialEq, Eq)]
+pub struct Origin {
+    /// Stands for its player, or else for its actor. The default is an operator.
+    pub payer: u64,
+    /// How long it has waited at its actor's host.
+    pub waited_ms: u64,
+}
+
+/// The body of a [`Find`] as the driver gets it.
+#[data]
+pub struct AdmittedFind {
+    /// The body that the actor wrote.
+    pub find: bytes::Bytes,
+    origin: Origin,
+}
+
+impl AdmittedFind {
+    pub(crate) fn wrap(work: &mut Message, origin: Origin) {
+        work.body =
+            typed::encode(&Self { find: work.body.clone(), origin }).expect("it is plain data");
+    }
+
+    /// Reads it from an effect's work.
+    pub fn of(work: &Message) -> Option<Self> {
+        (work.name == Find::NAME).then(|| typed::decode_whole(&work.body).expect("a host wrote it"))
+    }
+
+    /// The command that carries it out, and what makes a result of the reply.
+    pub fn open(self) -> (Command, Find) {
+        let find: Find = typed::decode_whole(&self.find).expect("a context wrote it");
+        (Command::FindFor(find.query.clone(), self.origin), find)
+    }
+}
+
 /// Its result, which runs as the answer to an ask of a [`Query`].
 #[data]
 pub struct Answered {
@@ -188,6 +225,6 @@ impl Find {
             Err(Refusal::BadQuery(why)) => Err(Failure::new(Code::Malformed, why)),
             Err(why) => Err(Failure::new(Code::Halted, why.to_string())),
         };
-        decant_wire::typed::pack(&Answered { found, then: self.then }).expect("it is plain data")
+        typed::pack(&Answered { found, then: self.then }).expect("it is plain data")
     }
 }

@@ -18,7 +18,7 @@ use crate::peer::Traffic;
 use crate::peer::handoff::EffectUnderWay;
 use crate::time::Instant;
 
-type Key = (ActorId, EffectId);
+pub(super) type Key = (ActorId, EffectId);
 
 #[derive(Default)]
 pub(crate) struct Effects {
@@ -43,7 +43,7 @@ impl Awaited {
     }
 }
 
-fn keys_in(range: Range) -> RangeInclusive<Key> {
+pub(super) fn keys_in(range: Range) -> RangeInclusive<Key> {
     (range.first, EffectId(0))..=(range.last, EffectId(u128::MAX))
 }
 

@@ -3,22 +3,40 @@
 //! It speaks only for shards that it runs, and its answer waits until the log has committed a later batch. That
 //! proves that it still owned them. So an answer has every turn that was acknowledged before, and none that may be lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::persistence::index::{Term, term_of};
 use super::{Host, Journal};
 use crate::api::tags::{Hit, Tagging};
-use crate::api::tuning::tags::{FIND_EFFORT, FIRST_VISITS_WITHIN};
-use crate::context::Context;
+use crate::api::tuning::tags::{
+    FIND_EFFORT, FIND_PATIENCE, FIRST_VISITS_WITHIN, HITS_OF_A_QUESTION, HITS_TO_KEEP,
+};
+use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, NodeId, Range};
 use crate::log::ChunkNumber;
 use crate::object_layout::{Class, Label};
 use crate::peer::Traffic;
 use crate::peer::search::{Answer, Ask, SearchMessage};
+use crate::time::Instant;
 use crate::version::Gate;
 
-/// The answers that wait for a commit.
-pub(super) type Held = Vec<(ChunkNumber, NodeId, Traffic)>;
+#[derive(Default)]
+pub(super) struct Finds {
+    /// The questions that wait for their search, by their askers and numbers.
+    asks: BTreeMap<(NodeId, u64), (Gate<20>, Box<Ask>)>,
+    /// Their order, and when each one's asker has given it up.
+    line: VecDeque<(Instant, (NodeId, u64))>,
+    held: VecDeque<Held>,
+    held_hits: usize,
+}
+
+/// An answer that waits for a commit.
+struct Held {
+    chunk: ChunkNumber,
+    hits: usize,
+    to: NodeId,
+    answer: Traffic,
+}
 
 /// A question in this build's terms, and what it may still cost.
 struct Wanted<'a> {
@@ -61,19 +79,49 @@ impl<'a> Wanted<'a> {
 }
 
 impl Host {
-    pub(crate) fn find(
+    /// A question that comes again takes the place of its first copy.
+    pub(crate) fn take_ask(
         &mut self,
         cx: &mut Context,
-        log: &mut Journal,
         (from, gate): (NodeId, Gate<20>),
-        ask: &Ask,
+        ask: Box<Ask>,
     ) {
-        if !log.has_lease(cx) {
-            return;
+        let (Finds { asks, line, .. }, key) = (&mut self.finds, (from, ask.number));
+        if asks.insert(key, (gate, ask)).is_none() {
+            line.push_back((cx.after(FIND_PATIENCE), key));
         }
+        cx.wake_now();
+    }
+
+    /// Searches for as long as the budget lasts, so that turns run in between.
+    pub(super) fn advance_finds(&mut self, cx: &mut Context, log: &mut Journal, budget: Budget) {
+        while let Some(&(deadline, key @ (from, _))) = self.finds.line.front()
+            && (self.finds.held_hits < HITS_TO_KEEP || cx.is_past(deadline))
+        {
+            self.finds.line.pop_front();
+            let (gate, ask) = self.finds.asks.remove(&key).expect("it is in line");
+            let mut answer = Box::new(Answer { number: ask.number, ..Answer::default() });
+            if log.has_lease(cx) && !cx.is_past(deadline) {
+                self.find(cx, from, &ask, &mut answer);
+            }
+            let (is_empty, hits) =
+                (answer.searched.is_empty(), answer.hits.len().max(HITS_OF_A_QUESTION));
+            let answer = Traffic::Search(gate, SearchMessage::Answer(answer));
+            if is_empty {
+                cx.send(from, answer);
+            } else {
+                self.finds.held.push_back(Held { chunk: log.next_batch(), hits, to: from, answer });
+                self.finds.held_hits += hits;
+            }
+            if !budget() {
+                return cx.wake_now();
+            }
+        }
+    }
+
+    fn find(&self, cx: &mut Context, from: NodeId, ask: &Ask, answer: &mut Answer) {
         let index = &self.storage.index;
         let mut wanted = index.taggings.of(&ask.kind).and_then(|it| Wanted::new(it, ask));
-        let mut answer = Box::new(Answer { number: ask.number, ..Answer::default() });
         // An asker of version 20 doesn't compare the rules itself.
         let is_unlike =
             cx.view.member(from).is_some_and(|it| !cx.me.tags_like(it.identity(), &ask.kind));
@@ -96,7 +144,7 @@ impl Host {
                 {
                     continue;
                 }
-                let rest = wanted.as_mut().and_then(|it| self.search(it, range, &mut answer));
+                let rest = wanted.as_mut().and_then(|it| self.search(it, range, answer));
                 answer.may_lack_some |=
                     is_unlike || wanted.as_ref().is_none_or(|it| self.may_lack(it.class, range));
                 answer.searched.extend(rest.map_or(Some(range), |rest| {
@@ -105,18 +153,19 @@ impl Host {
                 answer.rest.extend(rest);
             }
         }
-        if !answer.searched.is_empty() {
-            self.finds.push((
-                log.next_batch(),
-                from,
-                Traffic::Search(gate, SearchMessage::Answer(answer)),
-            ));
-        }
     }
 
     pub(super) fn answer_finds(&mut self, cx: &mut Context, log: &Journal) {
-        let due = self.finds.extract_if(.., |(chunk, ..)| log.has_committed(*chunk));
-        due.for_each(|(_, to, answer)| cx.send(to, answer));
+        let Finds { line, held, held_hits, .. } = &mut self.finds;
+        while held.front().is_some_and(|it| log.has_committed(it.chunk))
+            && let Some(Held { hits, to, answer, .. }) = held.pop_front()
+        {
+            cx.send(to, answer);
+            *held_hits -= hits;
+            if !line.is_empty() {
+                cx.wake_now();
+            }
+        }
     }
 
     /// Adds the hits in `range`, and returns what is left of it. Each term in turn goes to its next actor,

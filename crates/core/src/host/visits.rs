@@ -1,6 +1,7 @@
 //! Sending actors to the workers, and taking in what they did there.
 
 use decant_wire::Address;
+use decant_wire::typed::Message as _;
 
 use super::actors::{GroupSize, Obstacle, SnapshotJob, State};
 use super::moves::Moves;
@@ -12,6 +13,7 @@ use crate::actor::{Chores, Interim, Report, Terms, Visit, only_name_holders};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
 use crate::api::operator::Notice;
+use crate::api::tags::Find;
 use crate::api::tuning::credit::HELD_DELIVERIES;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::api::tuning::turns::{LARGE_BYTES, START_WITHIN};
@@ -298,6 +300,7 @@ impl Host {
         }
         if self.shards.runs(id) {
             let waits_for = |effect| actor.waits_for(effect);
+            self.finders.review(id, waits_for);
             self.effects.review((id, cx.now.instant), waits_for, &mut report.outputs);
         }
 
@@ -341,7 +344,11 @@ impl Host {
             slot.holds_back_effects |= is_held_back;
             // A visit asks for its unfinished effects before it runs the results in its mail.
             let is_done = slot.actor.as_ref().is_some_and(|actor| !actor.waits_for(*effect));
-            !is_held_back && !is_done && self.effects.admits(cx, (id, *effect), output)
+            let is_find = work.name == Find::NAME;
+            if !is_held_back && !is_done && is_find {
+                self.finders.line_up(cx.now.instant, slot.last_batch, output);
+            }
+            !is_held_back && !is_done && !is_find && self.effects.admits(cx, (id, *effect), output)
         });
         if !report.refusals.is_empty() {
             // A node that has lost the shard doesn't know of newer sessions. So the refusal waits

@@ -276,7 +276,7 @@ impl HostPartition {
             }
             HostOrder::HoldPoint(phase) => handoffs.holds.set(phase),
             HostOrder::List(ticket, request) => host.list(cx, ticket, request),
-            HostOrder::Find(from, gate, ask) => host.find(cx, log, (from, gate), &ask),
+            HostOrder::Find(from, gate, ask) => host.take_ask(cx, (from, gate), ask),
             HostOrder::Show(ticket, actor) => host.show(cx, ticket, &actor),
             HostOrder::Peek(ticket, actor) => host.peek_at(cx, ticket, &actor),
             HostOrder::Treat(ticket, actor, remedy) => host.treat(cx, ticket, &actor, remedy),

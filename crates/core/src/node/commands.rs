@@ -80,7 +80,14 @@ impl Node {
                 return Ok(None);
             }
             Command::Find(query) => {
-                self.searches.begin(cx, &self.hosts.setup().taggings, ticket, query)?;
+                return self.run_command(
+                    ticket,
+                    Command::FindFor(query, Default::default()),
+                    order,
+                );
+            }
+            Command::FindFor(query, origin) => {
+                self.searches.begin(cx, &self.hosts.setup().taggings, ticket, (query, origin))?;
                 return Ok(None);
             }
             Command::ShowActor(actor) => {

@@ -45,6 +45,7 @@ impl Node {
                 self.directory_updates.link_reset(node);
                 self.directory_updates.share(cx, self.chain.replica_nodes().map(|it| it.id));
                 self.log.link_reset(cx, node);
+                self.searches.link_reset(cx, node);
             }
         }
     }

@@ -23,7 +23,7 @@ pub(crate) struct Ask {
     pub(crate) ranges: Vec<Range>,
 }
 
-/// What a host has committed. It says nothing of the ranges that it doesn't run, or isn't sure of yet.
+/// What a host has committed. Each host answers each question once. It says nothing of the ranges that it doesn't run, or isn't sure of yet.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub(crate) number: u64,
@@ -31,6 +31,6 @@ pub(crate) struct Answer {
     pub(crate) hits: Vec<(ActorId, Hit)>,
     /// Whether it lacks the tags of some actors that may be among those, and will for a while.
     pub(crate) may_lack_some: bool,
-    /// The ranges that it has left for another question.
+    /// The ranges that it has left for another question. Only an asker of version 20 reads this.
     pub(crate) rest: Vec<Range>,
 }

@@ -468,7 +468,9 @@ impl World {
                 self.post(host, Event::LinkChecked { node, is_acknowledged });
             }
             Action::Door(ownership, action) => self.post_to_doors(host, ownership, action),
-            Action::RunEffect { actor, effect, work, .. } => {
+            Action::RunEffect { actor, effect, mut work, .. } => {
+                work.body =
+                    decant_core::api::tags::AdmittedFind::of(&work).map_or(work.body, |it| it.find);
                 self.history().see(Note::read(&work.body).stamp)?;
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);
                 let delay = self.machines[host].effect_time.unwrap_or(delay);
