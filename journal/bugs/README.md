@@ -219,6 +219,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A player's message counted as a save or a join](a-player-chose-a-metrics-label.md)
 - [A port that couldn't read its times was admitted](a-port-could-not-read-its-times.md)
 - [A proxy hid a plain client's download](a-proxy-hid-a-plain-clients-download.md)
+- [A query by HTTP needed a sleeping actor, and hung while the store was down](a-query-by-http-needed-a-sleeper.md)
 - [A query mixed two builds' tags, and called itself complete](a-query-mixed-two-builds-tags.md)
 - [A query showed a real-time actor as it was before its last save](a-query-missed-a-fallback.md)
 - [A query took any number for a cursor, and dropped one of two equal names](a-query-took-bad-input.md)

@@ -18,6 +18,18 @@ pub const DEDUPLICATOR: &str = "decant.desk";
 pub fn deduplicator_of(subject: &str, backend: bool, key: &[u8]) -> Address {
     let lane =
         if backend { xxhash_rust::xxh3::xxh3_64(key) % DEDUPLICATORS_OF_A_BACKEND } else { 0 };
+    in_lane(subject, backend, lane)
+}
+
+/// One that makes a subject's calls without a key, and its queries. A backend has its own for those. They keep
+/// nothing, and so end in place of sleeping, which would make them depend on the object store.
+pub fn deduplicator_without_key(subject: &str, backend: bool, any: u64) -> Address {
+    let lane = DEDUPLICATORS_OF_A_BACKEND
+        + xxhash_rust::xxh3::xxh3_64(&any.to_le_bytes()) % DEDUPLICATORS_OF_A_BACKEND;
+    in_lane(subject, backend, if backend { lane } else { 0 })
+}
+
+fn in_lane(subject: &str, backend: bool, lane: u64) -> Address {
     let id = SessionId::of_client(subject, backend, &lane.to_string());
     Address::new(DEDUPLICATOR, &id.to_string()).expect("an id is a key")
 }

@@ -26,6 +26,8 @@ use super::channel::{ChannelState, Stage};
 use super::flight::Flight;
 use super::watchlist::Watchlist;
 use super::{Connection, Gateway, Shared, send};
+use crate::api::calls::DEDUPLICATOR;
+use crate::api::tuning::calls::CALL_PATIENCE;
 use crate::api::tuning::gateway::{
     EXPIRY_LEEWAY, JOIN_DELAYS_PER_TIMEOUT, JOIN_REPORTS_PER_TIMEOUT,
 };
@@ -40,6 +42,9 @@ pub(super) struct Age {
     counted: Duration,
     #[serde(skip)]
     pub(super) counted_at: Instant,
+    /// All the time that it has waited on this node.
+    #[serde(skip)]
+    waited: Duration,
     /// The time that didn't count, since its client was last told.
     untold_wait: Duration,
     /// The cluster's steady time at which it would have begun, had all of it counted.
@@ -59,6 +64,7 @@ impl Age {
         Self {
             counted,
             counted_at,
+            waited: Duration::ZERO,
             untold_wait: Duration::ZERO,
             born,
             is_doubted: false,
@@ -75,6 +81,7 @@ impl Age {
     /// Counts the time up to now, unless it `has_waited` for an actor that didn't run.
     pub(super) fn count(&mut self, cx: &Context, has_waited: bool) {
         let span = cx.now.instant.since(std::mem::replace(&mut self.counted_at, cx.now.instant));
+        self.waited += span;
         if has_waited {
             (self.untold_wait, self.born) = (self.untold_wait + span, self.born + span);
         } else {
@@ -263,10 +270,10 @@ impl ChannelState {
         let is_sole = self.has_sole_join();
         let Stage::Joining(join) = &mut self.stage else { return };
         join.age.count(cx, false);
-        let Age { counted, untold_wait, born, is_stamped, .. } = join.age;
+        let Age { counted, waited, untold_wait, born, is_stamped, .. } = join.age;
         let (counted, untold_wait) =
             if is_sole { Default::default() } else { (counted.max(age), untold_wait) };
-        join.age = Age { untold_wait, is_stamped, ..Age::as_of(cx, born, counted) };
+        join.age = Age { waited, untold_wait, is_stamped, ..Age::as_of(cx, born, counted) };
     }
 
     /// Counts a tick for a join that has no answer. Returns its close if it is too old, and otherwise now and
@@ -280,6 +287,9 @@ impl ChannelState {
         let gap = cx.config.session_timeout / JOIN_REPORTS_PER_TIMEOUT;
         let was_stopped = cx.now.instant.since(age.counted_at) > gap;
         age.count(cx, self.flight.is_opened() && !was_stopped && cx.is_in_touch_with(self.actor));
+        if age.waited >= CALL_PATIENCE && self.address.kind() == DEDUPLICATOR {
+            return Some(too_late(channel, "the call has had no answer in time"));
+        }
         if !is_sole && age.is_too_great(cx) {
             return Some(too_late(
                 channel,
@@ -413,6 +423,26 @@ mod tests {
                 (false, other) => panic!("the join got {other:?}"),
             }
         }
+    }
+
+    #[test]
+    fn a_call_waits_for_its_deduplicator_no_longer_than_for_an_answer() {
+        let deduplicator = crate::api::calls::deduplicator_of("ann", false, b"");
+        let closes_at = [deduplicator, "room/1".parse().unwrap()].map(|actor| {
+            let mut door = Door::new(None);
+            let connection = door.0.connections.get_mut(&ID).unwrap();
+            connection.grant.actors.push(actor.to_string());
+            let join = ClientFrame::Join {
+                channel: Channel(0),
+                actor,
+                subscribe: false,
+                repeat: None,
+                stamp: None,
+            };
+            door.0.handle(&mut door.1, ID, ClientEvent::Frame(join));
+            door.closes_at(1..200)
+        });
+        assert_eq!(closes_at, [Some(60), None]);
     }
 
     #[test]

@@ -14,8 +14,8 @@ use decant_core::api::game::has_run;
 use decant_core::api::once::{self, ONCE};
 use decant_core::api::operator::Refusal;
 use decant_core::api::tuning::calls::{
-    ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DEDUPLICATOR_SWEEP, PLAYER_RECEIPT_BYTES,
-    RECEIPT_BYTES, RECEIPTS_KEPT, RECEIPTS_LEEWAY, RUNNING_KEY_COUNTS_FOR,
+    ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DEDUPLICATOR_LINGERS, DEDUPLICATOR_SWEEP,
+    PLAYER_RECEIPT_BYTES, RECEIPT_BYTES, RECEIPTS_KEPT, RECEIPTS_LEEWAY, RUNNING_KEY_COUNTS_FOR,
     RUNNING_KEYS_OF_A_PLAYER, UNANSWERED_KEYS_OF_A_PLAYER, WAITING_REPEATS,
 };
 use decant_core::api::tuning::limits::MAX_BODY_BYTES;
@@ -141,8 +141,9 @@ impl Actor for Deduplicator {
         self.under_way += 1;
     }
 
-    fn on_leave(&mut self, _: SessionId, _: &Client, _: &Failure, _: &mut Context<Self>) {
+    fn on_leave(&mut self, _: SessionId, _: &Client, _: &Failure, cx: &mut Context<Self>) {
         self.under_way = self.under_way.saturating_sub(1);
+        self.end_soon_if_idle(cx);
     }
 }
 
@@ -311,6 +312,13 @@ impl Deduplicator {
         }
     }
 
+    /// Ends one that keeps nothing. If it slept, the next call would need the object store.
+    fn end_soon_if_idle(&self, cx: &mut Context<Self>) {
+        if self.receipts.is_empty() && self.under_way == 0 && self.called.is_empty() {
+            cx.after(DEDUPLICATOR_LINGERS, Sweep);
+        }
+    }
+
     /// Calls that wait at a stopped actor must not keep the player from all others.
     fn forget_old_beginnings(&mut self, now: SystemTime) {
         self.begun.retain(|_, began| now < *began + RUNNING_KEY_COUNTS_FOR);
@@ -406,6 +414,7 @@ impl Deduplicator {
             }
         };
         askers.into_iter().for_each(|asker| cx.answer(asker, outcome.clone()));
+        self.end_soon_if_idle(cx);
     }
 
     /// Keeps the outcome, or forgets the key if there is none to keep. Returns who waits for it.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use decant_core::api::{
     access::Refused,
-    calls::{Call, IdempotencyKey, Outcome, deduplicator_of},
+    calls::{Call, IdempotencyKey, Outcome, deduplicator_of, deduplicator_without_key},
     client::ClientEvent,
     tags::Query,
     tuning::calls::MAX_KEY_BYTES,
@@ -95,9 +95,10 @@ impl<'a> Request<'a> {
             let why = Failure::new(Code::Denied, format!("the token doesn't cover {}", self.to));
             return Err((Refused::NotCovered, why));
         }
-        let any = connection.0.to_le_bytes();
-        let actor =
-            deduplicator_of(&grant.subject, grant.backend, self.key.map_or(&any, str::as_bytes));
+        let actor = match self.key.filter(|_| self.name != Query::NAME) {
+            Some(key) => deduplicator_of(&grant.subject, grant.backend, key.as_bytes()),
+            None => deduplicator_without_key(&grant.subject, grant.backend, connection.0),
+        };
         grant.actors = vec![actor.to_string()];
         let join = ClientFrame::Join {
             channel: CHANNEL,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use decant_harness::{check, cluster::Cluster, eventually};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::{Value, json};
 
 use crate::{
@@ -119,4 +120,30 @@ fn an_import_that_cannot_be_tagged_is_refused() -> Result<()> {
     has(&import(&cluster, "", line(128) + &line(129))?.exits_with(5)?, "can't be tagged")?;
     let found = eventually(|| listed(&cluster, "--kind match --where player=0"))?;
     check!(found.iter().eq(["match/128"]), "{found:?}")
+}
+
+/// The folder changes places with an empty one, once all that can sleep does.
+#[test]
+fn a_backends_queries_and_calls_without_a_key_need_no_store() -> Result<()> {
+    let plan = decant_harness::cluster::Plan { arguments: vec!["ledger".into()], ..crate::plan(3) };
+    let cluster = &Cluster::start(plan.with(&HASTE))?;
+    let (shop, entry) = (&cluster.token("shop", &["*"], true), r#"{"writer": "bob", "number": 1}"#);
+    let find = || {
+        let (status, found) = post_to(cluster, shop, "find/ledger", "", r#"{"tags": {}}"#)?;
+        check!(status == 200 && found["actors"][0]["key"] == "1", "{status}: {found}")
+    };
+    eventually(|| check!(post(cluster, shop, "ledger/1/enter", "", entry)?.0 == 200, "not yet"))?;
+    (0..300).try_for_each(|_| eventually(find))?;
+    eventually(|| {
+        let actors = decant(cluster, "actor list").exits_with(0)?;
+        check!(!actors.contains("awake"), "{actors}")
+    })?;
+
+    let bare = cluster.data_dir("mount-point");
+    std::fs::create_dir(&bare)?;
+    renameat_with(CWD, cluster.snapshots_dir(), CWD, &bare, RenameFlags::EXCHANGE)?;
+    // A slow machine may be too late with a few.
+    let hung = (0..20).filter(|_| find().is_err()).take(10).count();
+    ensure!(hung < 10, "most queries have failed");
+    eventually(|| check!(post(cluster, shop, "ledger/2/enter", "", entry)?.0 == 200, "no answer"))
 }

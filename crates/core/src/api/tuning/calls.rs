@@ -12,6 +12,10 @@ pub const RECEIPTS_KEPT: Duration = secs(24 * 3600);
 pub const SALVAGE_NOTED_EVERY: Duration = secs(30);
 /// A deduplicator drops its old receipts this often. It is also the span in which it counts a player's actors.
 pub const DEDUPLICATOR_SWEEP: Duration = secs(3600);
+/// One that keeps nothing ends this long after its last call. No actor sleeps so shortly before its timer.
+pub const DEDUPLICATOR_LINGERS: Duration = super::snapshots::WAKE_EARLY;
+/// A call waits this long for its deduplicator, as it then does for its answer.
+pub(crate) const CALL_PATIENCE: Duration = secs(60);
 /// It keeps a receipt this much longer, since nodes' readings of the time differ.
 pub const RECEIPTS_LEEWAY: Duration = secs(60);
 /// A backend's calls are spread over so many deduplicators. Changing it would lose their receipts.
