@@ -252,41 +252,10 @@ pub(crate) struct ActorRequest {
 #[serde(deny_unknown_fields)]
 pub(crate) struct FindRequest {
     pub(crate) kind: String,
-    #[serde(deserialize_with = "each_name_once")]
+    #[serde(deserialize_with = "decant_core::api::tags::each_name_once")]
     pub(crate) tags: BTreeMap<String, Vec<String>>,
     pub(crate) limit: u32,
     pub(crate) from: Option<String>,
-}
-
-/// A map would keep only the last of two equal names, and so find too much.
-fn each_name_once<'de, D: serde::Deserializer<'de>>(
-    from: D,
-) -> Result<BTreeMap<String, Vec<String>>, D::Error> {
-    struct Names(BTreeMap<String, Vec<String>>);
-
-    impl<'de> serde::de::Visitor<'de> for Names {
-        type Value = BTreeMap<String, Vec<String>>;
-
-        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-            f.write_str("a list of values for each tag's name")
-        }
-
-        fn visit_map<A: serde::de::MapAccess<'de>>(
-            mut self,
-            mut map: A,
-        ) -> Result<Self::Value, A::Error> {
-            while let Some((name, values)) = map.next_entry()? {
-                if self.0.insert(name, values).is_some() {
-                    return Err(serde::de::Error::custom(
-                        "a tag is named twice; give its values in one list",
-                    ));
-                }
-            }
-            Ok(self.0)
-        }
-    }
-
-    from.deserialize_map(Names(BTreeMap::new()))
 }
 
 #[test]

@@ -137,6 +137,37 @@ impl Query {
     }
 }
 
+/// Reads a query's tags from JSON. A plain map would keep only the last of two equal names, and so find too much.
+pub fn each_name_once<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<BTreeMap<String, Vec<String>>, D::Error> {
+    struct Names(BTreeMap<String, Vec<String>>);
+
+    impl<'de> serde::de::Visitor<'de> for Names {
+        type Value = BTreeMap<String, Vec<String>>;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("a list of values for each tag's name")
+        }
+
+        fn visit_map<A: serde::de::MapAccess<'de>>(
+            mut self,
+            mut map: A,
+        ) -> Result<Self::Value, A::Error> {
+            while let Some((name, values)) = map.next_entry()? {
+                if self.0.insert(name, values).is_some() {
+                    return Err(serde::de::Error::custom(
+                        "a tag is named twice; give its values in one list",
+                    ));
+                }
+            }
+            Ok(self.0)
+        }
+    }
+
+    from.deserialize_map(Names(BTreeMap::new()))
+}
+
 /// One page of the actors that a [`Query`] asks for. Their order is arbitrary, and never changes.
 #[data]
 #[derive(Debug, Default, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use decant_core::api::{
     access::Refused,
     calls::{Call, IdempotencyKey, Outcome, deduplicator_of, deduplicator_without_key},
     client::ClientEvent,
-    tags::Query,
+    tags::{Query, each_name_once},
     tuning::calls::MAX_KEY_BYTES,
 };
 use decant_core::ids::ConnectionId;
@@ -113,8 +113,11 @@ impl<'a> Request<'a> {
     pub(super) fn into_frames(self) -> Result<impl Iterator<Item = ClientFrame>, Refusal> {
         let Self { to, name, key, trace, body, .. } = self;
         let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii();
-        let body: Bytes = json::decode_body(if text.is_empty() { b"{}" } else { text })
-            .map_err(|why| (Refused::BadFrame, why.into()))?;
+        let text = if text.is_empty() { b"{}" } else { text };
+        let body: Bytes = json::decode_body(text).map_err(|why| (Refused::BadFrame, why.into()))?;
+        if name == Query::NAME {
+            check_names(text)?;
+        }
         let mut hash = Xxh3::new();
         [to.as_str().as_bytes(), b"\n", name.as_bytes(), b"\n", &body]
             .iter()
@@ -129,6 +132,19 @@ impl<'a> Request<'a> {
             .into_iter()
             .chain([ask]))
     }
+}
+
+/// Of two equal names, a body keeps only the last.
+fn check_names(query: &[u8]) -> Result<(), Refusal> {
+    #[derive(serde::Deserialize)]
+    struct Names {
+        #[serde(rename = "tags", default, deserialize_with = "each_name_once")]
+        _tags: std::collections::BTreeMap<String, Vec<String>>,
+    }
+    let names = serde_json::from_slice::<Names>(query);
+    names
+        .map(drop)
+        .map_err(|why| bad(Code::Malformed, format!("this is no query: {:.200}", why.to_string())))
 }
 
 /// The actor and the message's name, from `/v1/call/KIND/KEY/MESSAGE` or `/v1/find/KIND`.
