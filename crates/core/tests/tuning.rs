@@ -43,7 +43,6 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("huge_pages.rs", &["HUGE_BYTES", "SMALL_PAGES"]),
     ("peers/dictionary.rs", &["KEY_BYTES", "MOST_WORDS", "MULTIPLIER", "SHORT_STRING"]),
     ("peers/frames.rs", &["ABBREVIATED", "HEADER_BYTES"]),
-    ("workers/thread_state.rs", &["FAULT_BYTES"]),
     ("workers/watchdog.rs", &["LOWEST_PRIORITY"]),
 ];
 

@@ -5,6 +5,7 @@
 //! kill costs nobody a handler. And the player is barred at once only if the kernel has killed something.
 
 use std::{
+    cell::LazyCell,
     collections::HashMap,
     fs,
     path::{Path, PathBuf},
@@ -15,7 +16,7 @@ use decant_wire::Address;
 
 use super::{
     thread::{Call, Notes},
-    thread_state::{Thread, resident_bytes},
+    thread_state::{Thread, page_faults, resident_bytes},
 };
 use crate::process;
 use crate::tuning::workers::GLUTTON_BYTES;
@@ -32,8 +33,8 @@ pub(super) enum Cause {
 
 pub(crate) struct Gluttons {
     path: PathBuf,
-    /// How things stood when each thread's call was first seen.
-    starts: HashMap<Thread, Start>,
+    /// The number of each thread's call, and how things stood when that was first seen.
+    starts: HashMap<Thread, (u64, Reading)>,
     /// The process's memory at the last look.
     resident: u64,
     /// The thread and the call that the file names.
@@ -41,16 +42,21 @@ pub(crate) struct Gluttons {
 }
 
 #[derive(Clone, Copy)]
-struct Start {
-    call: u64,
-    touched: u64,
+struct Reading {
+    /// The page faults of one thread.
+    own_faults: u64,
+    /// Those of the whole process.
+    all_faults: u64,
     resident: u64,
 }
 
-impl Start {
-    /// Both must have grown: the process may grow for another's sake, and a thread may free what it touches.
-    fn gain(self, touched: u64, resident: u64) -> u64 {
-        touched.saturating_sub(self.touched).min(resident.saturating_sub(self.resident))
+impl Reading {
+    /// The thread's share of the process's growth, by its share of the page faults. The kernel counts no memory for
+    /// a thread, and a fault brings from 4 KB to many megabytes, by settings that can change at any time.
+    fn gain_since(self, start: Self) -> u64 {
+        let own = u128::from(self.own_faults.saturating_sub(start.own_faults));
+        let all = u128::from(self.all_faults.saturating_sub(start.all_faults)).max(own).max(1);
+        (u128::from(self.resident.saturating_sub(start.resident)) * own / all) as u64
     }
 }
 
@@ -81,17 +87,18 @@ impl Gluttons {
 
     /// Keeps the file true. Returns whether the process grows so fast that the next look must come soon.
     pub(super) fn look_at<'a>(&mut self, threads: impl Iterator<Item = &'a Notes>) -> bool {
-        let resident = resident_bytes();
+        let (resident, all_faults) = (resident_bytes(), LazyCell::new(page_faults));
         let earlier = std::mem::take(&mut self.starts);
         let gains = threads.filter_map(|notes| {
             // A large state takes much memory to load or to save, through no fault of anybody's.
             let is_watched = |it: &Call| it.actor.is_some() && !is_state_task(&it.task);
             let call = Some(notes.call().clone()).filter(is_watched)?;
-            let touched = notes.thread.state()?.touched_bytes;
-            let known = earlier.get(&notes.thread).filter(|it| it.call == call.number);
-            let start = known.copied().unwrap_or(Start { call: call.number, touched, resident });
-            self.starts.insert(notes.thread, start);
-            Some((start.gain(touched, resident), notes.thread, call))
+            let own_faults = notes.thread.state()?.page_faults;
+            let now = Reading { own_faults, all_faults: *all_faults, resident };
+            let known = earlier.get(&notes.thread).filter(|it| it.0 == call.number);
+            let start = known.map_or(now, |it| it.1);
+            self.starts.insert(notes.thread, (call.number, start));
+            Some((now.gain_since(start), notes.thread, call))
         });
         match gains.filter(|it| it.0 >= GLUTTON_BYTES).max_by_key(|it| it.0) {
             Some((_, thread, call)) => self.note(thread, &call),
@@ -132,9 +139,25 @@ impl Drop for Gluttons {
 mod tests {
     use super::*;
 
+    const START: Reading = Reading { own_faults: 10, all_faults: 70, resident: 1 << 30 };
+
+    fn gain(own: u64, others: u64, resident: u64) -> u64 {
+        Reading { own_faults: 10 + own, all_faults: 70 + own + others, resident }.gain_since(START)
+    }
+
     #[test]
     fn a_call_gains_neither_what_others_take_nor_what_it_frees() {
-        let start = Start { call: 1, touched: 10, resident: 500 };
-        assert_eq!([start.gain(11, 900), start.gain(900, 400), start.gain(310, 900)], [1, 0, 300]);
+        assert_eq!(gain(0, 1000, 2 << 30), 0);
+        assert_eq!(gain(1000, 0, 1 << 29), 0);
+        assert_eq!(gain(0, 0, 2 << 30), 0);
+    }
+
+    #[test]
+    fn a_call_gains_what_it_takes_with_any_size_of_page() {
+        for page in [4 << 10, 16 << 10, 64 << 10, 2 << 20, 32 << 20] {
+            let (own, others) = ((256 << 20) / page, (768 << 20) / page);
+            assert_eq!(gain(own, others, 2 << 30), 256 << 20, "{page}");
+            assert_eq!(gain(own, 0, (1 << 30) + (256 << 20)), 256 << 20, "{page}");
+        }
     }
 }

@@ -37,7 +37,11 @@ pub(super) mod thread_state {
     pub(crate) struct ThreadState {
         pub(crate) waiting: bool,
         pub(crate) cpu: Duration,
-        pub(crate) touched_bytes: u64,
+        pub(crate) page_faults: u64,
+    }
+
+    pub(crate) fn page_faults() -> u64 {
+        0
     }
 
     pub(crate) fn resident_bytes() -> u64 {
@@ -54,7 +58,7 @@ pub(super) mod thread_state {
         }
 
         pub(crate) fn state(self) -> Option<ThreadState> {
-            Some(ThreadState { waiting: true, cpu: Duration::ZERO, touched_bytes: 0 })
+            Some(ThreadState { waiting: true, cpu: Duration::ZERO, page_faults: 0 })
         }
     }
 }

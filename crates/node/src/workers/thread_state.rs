@@ -1,6 +1,6 @@
 //! What the kernel knows of a worker's thread.
 
-use std::{fs, sync::LazyLock, time::Duration};
+use std::{fs, time::Duration};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -11,18 +11,16 @@ pub(super) struct ThreadState {
     /// It sleeps, or waits for a lock or a socket.
     pub(super) waiting: bool,
     pub(super) cpu: Duration,
-    /// The most memory that its page faults can have brought in.
-    pub(super) touched_bytes: u64,
+    /// Those that needed no disk.
+    pub(super) page_faults: u64,
 }
 
-/// The most that one page fault brings in.
-static FAULT_BYTES: LazyLock<u64> = LazyLock::new(|| {
-    let read =
-        |name| fs::read_to_string(format!("/sys/kernel/mm/transparent_hugepage/{name}")).ok();
-    let huge =
-        read("enabled").filter(|it| it.contains("[always]")).and_then(|_| read("hpage_pmd_size"));
-    huge.and_then(|it| it.trim().parse().ok()).unwrap_or(rustix::param::page_size() as u64)
-});
+/// The same count for all threads that the process has had. See proc_pid_stat(5).
+pub(super) fn page_faults() -> u64 {
+    let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let count = stat.rsplit_once(')').and_then(|(_name, rest)| rest.split_whitespace().nth(7));
+    count.and_then(|it| it.parse().ok()).unwrap_or(0)
+}
 
 /// The memory of the whole process. See proc_pid_statm(5).
 pub(super) fn resident_bytes() -> u64 {
@@ -60,15 +58,11 @@ impl Thread {
         let (_name, rest) = stat.rsplit_once(')')?;
         let mut fields = rest.split_whitespace();
         let waiting = fields.next()? == "S";
-        let faults: u64 = fields.nth(6)?.parse().ok()?;
+        let page_faults = fields.nth(6)?.parse().ok()?;
         let user: u64 = fields.nth(3)?.parse().ok()?;
         let kernel: u64 = fields.next()?.parse().ok()?;
         let millis = (user + kernel) * 1000 / rustix::param::clock_ticks_per_second();
-        Some(ThreadState {
-            waiting,
-            cpu: Duration::from_millis(millis),
-            touched_bytes: faults * *FAULT_BYTES,
-        })
+        Some(ThreadState { waiting, cpu: Duration::from_millis(millis), page_faults })
     }
 }
 
