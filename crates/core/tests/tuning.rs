@@ -40,7 +40,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
             "LOT_SHIFT",
         ],
     ),
-    ("huge_pages.rs", &["HUGE_BYTES", "SMALL_PAGES"]),
+    ("huge_pages.rs", &["HUGE_BYTES", "OWN_PAGE", "SMALL_PAGES"]),
     ("peers/dictionary.rs", &["KEY_BYTES", "MOST_WORDS", "MULTIPLIER", "SHORT_STRING"]),
     ("peers/frames.rs", &["ABBREVIATED", "HEADER_BYTES"]),
     ("workers/watchdog.rs", &["LOWEST_PRIORITY"]),

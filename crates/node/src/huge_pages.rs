@@ -8,11 +8,18 @@
 
 #![allow(unsafe_code, reason = "no crate has safe calls for this advice on pages")]
 
-use std::{fs, io, ptr, thread, time::Duration};
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    ptr, thread,
+    time::Duration,
+};
 
 use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::resident;
 use crate::tuning::huge_pages::{
     BETWEEN_COLLAPSES, CPU_PER_LOOK, LEAST_RESIDENT, LOOK_GAP, LOOKS_PER_TRY, LOOKS_WHILE_WHOLE,
     REST_PER_WORK,
@@ -21,6 +28,8 @@ use crate::tuning::huge_pages::{
 /// Their size wherever small pages have 4 KB.
 const HUGE_BYTES: usize = 2 << 20;
 const SMALL_PAGES: usize = 512;
+/// The bits of a page's entry which say that it is present, and mapped only here.
+const OWN_PAGE: u64 = 1 << 63 | 1 << 56;
 /// Linux has it since 6.1, but not every C library names it.
 const MADV_COLLAPSE: libc::c_int = 25;
 
@@ -30,13 +39,13 @@ std::arch::global_asm!(r#".pushsection .text.huge,"axR""#, ".p2align 21", ".byte
 
 /// Starts the thread, which runs for as long as the process, unless the system is set to give no huge pages. A debug
 /// build has none either, since its code is several times as large.
-pub(crate) fn start() -> io::Result<()> {
+pub(crate) fn start(memory_bytes: u64) -> io::Result<()> {
     let mode = fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
     if mode.is_ok_and(|it| !it.contains("[never]"))
         && rustix::param::page_size() * SMALL_PAGES == HUGE_BYTES
         && !cfg!(debug_assertions)
     {
-        thread::Builder::new().name("huge-pages".into()).spawn(run)?;
+        thread::Builder::new().name("huge-pages".into()).spawn(move || run(memory_bytes))?;
     }
     Ok(())
 }
@@ -44,7 +53,7 @@ pub(crate) fn start() -> io::Result<()> {
 /// A stretch is left alone at its first look, since it may be a passing buffer. It is tried again now and then: the
 /// kernel may have refused, and the allocator splits a huge page whenever it gives a part back. A try interrupts
 /// other cores even if it has nothing to do, so a stretch that has shown no hole since its collapse gets few.
-fn run() {
+fn run(memory_bytes: u64) {
     let (mut stretches, mut look_at) = (FxHashMap::default(), CPU_PER_LOOK);
     loop {
         thread::sleep(LOOK_GAP);
@@ -52,9 +61,13 @@ fn run() {
             continue;
         }
         stretches = look(&stretches);
-        for (&start, looks) in stretches.iter_mut().filter(|(_, looks)| **looks == 0) {
+        for (&stretch, looks) in stretches.iter_mut().filter(|(_, looks)| **looks == 0) {
             let before = cpu_time(ClockId::ThreadCPUTime);
-            *looks = if collapse(start).is_ok() { LOOKS_WHILE_WHOLE } else { LOOKS_PER_TRY };
+            // The look may be minutes old by now.
+            let used = stretch.used_pages(page_map().as_ref());
+            let is_done = is_worth_it(used, resident::is_near(memory_bytes))
+                && collapse(stretch.start).is_ok();
+            *looks = if is_done { LOOKS_WHILE_WHOLE } else { LOOKS_PER_TRY };
             let took = cpu_time(ClockId::ThreadCPUTime).saturating_sub(before);
             thread::sleep(BETWEEN_COLLAPSES.max(took * REST_PER_WORK));
         }
@@ -66,38 +79,64 @@ fn cpu_time(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap_or_default()
 }
 
-/// The stretches that are nearly full now, by their addresses. Each has the number of looks until its next try.
-fn look(before: &FxHashMap<usize, u8>) -> FxHashMap<usize, u8> {
-    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    let count_down = |start| {
-        let resident = resident_pages(start);
-        let most = if resident < SMALL_PAGES { LOOKS_PER_TRY } else { LOOKS_WHILE_WHOLE };
-        let looks = before.get(&start).map_or(1, |looks| most.min(looks.saturating_sub(1)));
-        (resident as f64 >= SMALL_PAGES as f64 * LEAST_RESIDENT).then_some((start, looks))
+/// A collapse turns a stretch's unused pages into memory, and a node near its limit has none to spare.
+fn is_worth_it(used_pages: usize, is_near_the_limit: bool) -> bool {
+    let least = if is_near_the_limit { 1.0 } else { LEAST_RESIDENT };
+    used_pages as f64 >= SMALL_PAGES as f64 * least
+}
+
+/// The stretches that are nearly full now. Each has the number of looks until its next try.
+fn look(before: &FxHashMap<Stretch, u8>) -> FxHashMap<Stretch, u8> {
+    let (maps, pages) = (fs::read_to_string("/proc/self/maps").unwrap_or_default(), page_map());
+    let count_down = |stretch: Stretch| {
+        let used = stretch.used_pages(pages.as_ref());
+        let most = if used < SMALL_PAGES { LOOKS_PER_TRY } else { LOOKS_WHILE_WHOLE };
+        let looks = before.get(&stretch).map_or(1, |looks| most.min(looks.saturating_sub(1)));
+        is_worth_it(used, false).then_some((stretch, looks))
     };
     stretches_of(&maps).filter_map(count_down).collect()
 }
 
-/// Where a huge page would fit in code, or in private memory that has no name. See proc_pid_maps(5).
-fn stretches_of(maps: &str) -> impl Iterator<Item = usize> {
+/// A place where a huge page would fit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Stretch {
+    start: usize,
+    is_code: bool,
+}
+
+impl Stretch {
+    /// Code counts whole, since the system can take it back. Of the heap, only pages that are the process's own
+    /// count: one that was merely read is present too, as the zeros that all share. See proc_pid_pagemap(5).
+    fn used_pages(self, page_map: Option<&File>) -> usize {
+        if self.is_code {
+            return SMALL_PAGES;
+        }
+        let mut entries = [[0; size_of::<u64>()]; SMALL_PAGES];
+        let offset = self.start / HUGE_BYTES * size_of_val(&entries);
+        let read = page_map.map(|it| it.read_exact_at(entries.as_flattened_mut(), offset as u64));
+        let is_own = |entry: &&[u8; 8]| u64::from_ne_bytes(**entry) & OWN_PAGE == OWN_PAGE;
+        read.and_then(Result::ok).map_or(0, |()| entries.iter().filter(is_own).count())
+    }
+}
+
+fn page_map() -> Option<File> {
+    File::open("/proc/self/pagemap").ok()
+}
+
+/// Those in code, and in private memory that has no name. See proc_pid_maps(5).
+fn stretches_of(maps: &str) -> impl Iterator<Item = Stretch> {
     let stretches = |line: &str| {
-        let ([range, "rw-p", _, _, _] | [range, "r-xp", ..]) =
-            Vec::from_iter(line.split_whitespace())[..]
-        else {
-            return None;
+        let (range, is_code) = match Vec::from_iter(line.split_whitespace())[..] {
+            [range, "rw-p", _, _, _] => (range, false),
+            [range, "r-xp", ..] => (range, true),
+            _ => return None,
         };
         let (start, end) = range.split_once('-')?;
         let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
-        Some(start?.div_ceil(HUGE_BYTES)..end? / HUGE_BYTES)
+        let numbers = start?.div_ceil(HUGE_BYTES)..end? / HUGE_BYTES;
+        Some(numbers.map(move |number| Stretch { start: number * HUGE_BYTES, is_code }))
     };
-    maps.lines().filter_map(stretches).flatten().map(|number| number * HUGE_BYTES)
-}
-
-fn resident_pages(start: usize) -> usize {
-    let (start, mut pages) = (ptr::without_provenance_mut(start), [0_u8; SMALL_PAGES]);
-    // SAFETY: the kernel checks the range, and writes only a byte for each of its small pages.
-    let is_mapped = unsafe { libc::mincore(start, HUGE_BYTES, pages.as_mut_ptr()) } == 0;
-    pages.iter().filter(|flags| is_mapped && *flags & 1 == 1).count()
+    maps.lines().filter_map(stretches).flatten()
 }
 
 /// A thread that touches the stretch waits while the kernel copies it, for under a millisecond. A virtual machine's
@@ -134,7 +173,8 @@ mod tests {
                     01000000-01100000 rw-p 00000000 00:00 0\n\
                     01200000-01500000 r-xp 00200000 fe:00 18 /a game\n\
                     02000000-02400000 rw-p 00000000 00:00 0 [stack]\n";
-        assert_eq!(Vec::from_iter(stretches_of(maps)), [0x20_0000, 0x40_0000, 0x120_0000]);
+        let found = Vec::from_iter(stretches_of(maps).map(|it| (it.start, it.is_code)));
+        assert_eq!(found, [(0x20_0000, false), (0x40_0000, false), (0x120_0000, true)]);
     }
 
     #[test]
@@ -145,10 +185,34 @@ mod tests {
         let memory = Vec::from_iter((0..2 * HUGE_BYTES).map(|it| (it % 251) as u8));
         let start = memory.as_ptr().addr().next_multiple_of(HUGE_BYTES);
         let first = look(&FxHashMap::default());
-        assert_eq!((first[&start], look(&first)[&start]), (1, 0));
+        let stretch = Stretch { start, is_code: false };
+        assert_eq!((first[&stretch], look(&first)[&stretch]), (1, 0));
         // Not every kernel can.
         let _ = collapse(start);
         assert!(memory.iter().enumerate().all(|(at, byte)| usize::from(*byte) == at % 251));
-        assert_eq!(resident_pages(0), 0);
+    }
+
+    #[test]
+    fn zeros_that_were_only_read_are_not_in_use() {
+        if rustix::param::page_size() * SMALL_PAGES != HUGE_BYTES {
+            return;
+        }
+        let (bytes, access) = (2 * HUGE_BYTES, libc::PROT_READ | libc::PROT_WRITE);
+        let private = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+        // SAFETY: the mapping is new, is never unmapped, and nobody else knows of it.
+        let zeros = unsafe {
+            let mapping = libc::mmap(ptr::null_mut(), bytes, access, private, -1, 0);
+            assert_ne!(mapping, libc::MAP_FAILED);
+            std::slice::from_raw_parts(mapping.cast::<u8>(), bytes)
+        };
+        assert!(std::hint::black_box(zeros).iter().all(|byte| *byte == 0));
+        let start = zeros.as_ptr().addr().next_multiple_of(HUGE_BYTES);
+        assert!(!look(&FxHashMap::default()).contains_key(&Stretch { start, is_code: false }));
+    }
+
+    #[test]
+    fn near_the_limit_only_a_collapse_that_adds_nothing_is_made() {
+        assert!(is_worth_it(SMALL_PAGES - 1, false) && is_worth_it(SMALL_PAGES, true));
+        assert!(!is_worth_it(SMALL_PAGES - 1, true));
     }
 }

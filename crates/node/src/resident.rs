@@ -13,7 +13,7 @@ pub(crate) async fn watch(limit: u64, report: impl Fn(u64)) {
     let mut purged_at = tokio::time::Instant::now();
     while let Some(mut bytes) = needed_bytes() {
         // The allocator keeps freed pages for a while, and those would pass for actors.
-        if bytes > limit / 8 * PURGE_FROM_EIGHTHS && purged_at.elapsed() >= PURGE_EVERY {
+        if bytes > near(limit) && purged_at.elapsed() >= PURGE_EVERY {
             _ = tokio::task::spawn_blocking(allocator::purge_now).await;
             purged_at = tokio::time::Instant::now();
             bytes = needed_bytes().unwrap_or(bytes);
@@ -22,6 +22,16 @@ pub(crate) async fn watch(limit: u64, report: impl Fn(u64)) {
         let gap = Duration::from_secs_f64(limit.saturating_sub(bytes) as f64 / FASTEST_GROWTH);
         tokio::time::sleep(gap.clamp(LOOK_GAP.0, LOOK_GAP.1)).await;
     }
+}
+
+/// Whether the process should keep no memory that merely saves it time.
+#[cfg(linux)]
+pub(crate) fn is_near(limit: u64) -> bool {
+    needed_bytes().is_none_or(|bytes| bytes > near(limit))
+}
+
+fn near(limit: u64) -> u64 {
+    limit / 8 * PURGE_FROM_EIGHTHS
 }
 
 /// The resident memory that the process can't do without. Of the files that it has mapped, the system can take

@@ -5,8 +5,8 @@ use decant_layers::{faults, sources};
 /// From the bottom to the top. Modules of one layer may not use each other.
 const LAYERS: &[&[&str]] = &[
     &["tuning", "allocations", "allocator", "findings", "client_types", "http"],
-    &["clock", "config", "huge_pages", "resident", "slices", "stalls", "syncs"],
-    &["error", "logging", "peers"],
+    &["clock", "config", "resident", "slices", "stalls", "syncs"],
+    &["error", "huge_pages", "logging", "peers"],
     &["process", "inbox", "observer"],
     &["features", "files", "health", "sleeper", "workers", "backups"],
     &["admission", "checkup", "clients", "cordon", "effects", "shutdown", "takeover"],
