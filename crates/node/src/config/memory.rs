@@ -11,27 +11,38 @@ pub(super) fn available(root: &Path) -> Option<u64> {
         Some(kilobytes.trim().parse::<u64>().ok()? << 10)
     });
     let mut limits = Vec::from_iter(machine);
-    for (mount, file, group) in read("proc/self/cgroup".as_ref()).lines().filter_map(memory_group) {
+    for (mount, files, group) in read("proc/self/cgroup".as_ref()).lines().filter_map(memory_group)
+    {
         // A limit also binds the groups below it, and a container may see only its own, at the top.
-        // Version 2 writes `max` for no limit, and version 1 a huge number.
-        let texts = group.ancestors().map(|group| read(&mount.join(group).join(file)));
-        limits.extend(texts.filter_map(|text| text.trim().parse::<u64>().ok()));
+        for folder in group.ancestors().map(|group| mount.join(group)) {
+            for (file, label) in files {
+                // Version 2 writes `max` for no limit, and version 1 a huge number.
+                let text = read(&folder.join(file));
+                let values = text.lines().filter_map(|line| line.strip_prefix(label));
+                limits.extend(values.filter_map(|value| value.trim().parse::<u64>().ok()));
+            }
+        }
     }
     limits.into_iter().min()
 }
 
-/// For a line of `/proc/self/cgroup` that concerns memory: where its groups are mounted, the file
-/// with a group's limit, and the process's group.
-fn memory_group(line: &str) -> Option<(&Path, &str, &Path)> {
+/// The files of a group that have a limit, each with what begins that limit's line.
+type Files = [(&'static str, &'static str); 2];
+
+/// For a line of `/proc/self/cgroup` that concerns memory: where its groups are mounted, their files, and the process's group.
+fn memory_group(line: &str) -> Option<(&Path, Files, &Path)> {
     let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-    let (mount, file) = if controllers.is_empty() {
-        ("sys/fs/cgroup", "memory.max")
+    let (mount, files) = if controllers.is_empty() {
+        // Beyond the second, the kernel throttles the process.
+        ("sys/fs/cgroup", [("memory.max", ""), ("memory.high", "")])
     } else if controllers.split(',').any(|controller| controller == "memory") {
-        ("sys/fs/cgroup/memory", "memory.limit_in_bytes")
+        // The second covers the groups above a container's, which it can't see.
+        let files = [("memory.limit_in_bytes", ""), ("memory.stat", "hierarchical_memory_limit ")];
+        ("sys/fs/cgroup/memory", files)
     } else {
         return None;
     };
-    Some((mount.as_ref(), file, group.as_ref()))
+    Some((mount.as_ref(), files, group.as_ref()))
 }
 
 #[cfg(test)]
@@ -66,6 +77,15 @@ mod tests {
         assert_eq!(available_with("0::/", &[("memory.max", "1000")]), Some(1000));
         let groups = "5:cpu,cpuacct:/docker/ab\n4:memory:/docker/ab\n0::/docker/ab";
         assert_eq!(available_with(groups, &[("memory/memory.limit_in_bytes", "2000")]), Some(2000));
+    }
+
+    #[test]
+    fn a_limit_above_a_container_counts_and_so_does_one_that_throttles() {
+        let none = ("memory/memory.limit_in_bytes", "9223372036854771712");
+        let stat = ("memory/memory.stat", "rss 7\nhierarchical_memory_limit 4000");
+        assert_eq!(available_with("4:memory:/task/ab", &[none, stat]), Some(4000));
+        let throttled = [("memory.max", "max"), ("memory.high", "5000")];
+        assert_eq!(available_with("0::/", &throttled), Some(5000));
     }
 
     #[test]
