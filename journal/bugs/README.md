@@ -653,3 +653,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A turn that was killed for its memory went unnamed where a fault brings 16 KB](a-fault-brought-more-than-a-page.md)
 - [The thread for huge pages turned unused zeros into memory](huge-pages-filled-unused-zeros.md)
 - [A limit on the control group above a container wasn't seen](a-limit-above-the-container.md)
+- [The directory that 7d97cce5 had saved counted as damaged](a-renamed-field-spoiled-the-memory.md)

@@ -25,6 +25,7 @@ pub struct Memory {
     pub(crate) mark: Option<Mark>,
     pub(crate) view: Option<View>,
     /// What outcomes have shown and the watch has not yet: its own, and those of the nodes whose logs it keeps.
+    #[serde(alias = "glimpses")]
     pub(crate) directory_updates: Vec<DirectoryUpdate>,
     /// Those that the object store had when this run last looked.
     #[serde(default)]
@@ -177,6 +178,18 @@ mod tests {
         assert!(!Memory::load(folder.path()).may_lack_the_newest());
         save(MARK_FILE, encode(&Mark { count: 61, ..first }));
         assert!(Memory::load(folder.path()).may_lack_the_newest());
+    }
+
+    /// The folder has the file as each release has written it.
+    #[test]
+    fn the_memory_of_every_release_is_read_whole() {
+        let examples = Path::new(env!("CARGO_MANIFEST_DIR")).join("formats");
+        for release in ["7d97cce5", "1c7ef61c"] {
+            let path = examples.join(format!("memory-{release}.txt"));
+            let memory: Memory = read(&path).unwrap_or_else(|| panic!("{release}'s is damaged"));
+            assert!(memory.mark.is_some(), "{release}");
+            assert!(memory.view.is_some_and(|it| it.entries.contains_key("founded")), "{release}");
+        }
     }
 
     #[test]
