@@ -654,3 +654,5 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [The thread for huge pages turned unused zeros into memory](huge-pages-filled-unused-zeros.md)
 - [A limit on the control group above a container wasn't seen](a-limit-above-the-container.md)
 - [The directory that 7d97cce5 had saved counted as damaged](a-renamed-field-spoiled-the-memory.md)
+- [An OIDC claim with a slash reached a member of another's name, and a seat's pattern covered nothing](a-claim-with-a-slash.md)
+- [A player could name an actor that `decant actor call` couldn't call](a-key-with-a-star.md)

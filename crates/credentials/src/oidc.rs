@@ -80,7 +80,15 @@ impl Pattern {
         let alike = all.filter(|other| other.before == self.before);
         let tails: Vec<_> = alike.flat_map(|it| &it.claim).map(|(_, after)| after).collect();
         let is_ambiguous = tails.iter().any(|tail| tail.ends_with('*') || *tail != tails[0]);
-        tails.iter().filter(|_| is_ambiguous).filter_map(|tail| tail.chars().next()).collect()
+        let following =
+            tails.iter().filter(|_| is_ambiguous).filter_map(|tail| tail.chars().next());
+        following.chain(self.ends_at_a_slash().then_some('/')).collect()
+    }
+
+    /// Whether the claim stands in a part of a member's address that a slash would end: any but the anchor's key.
+    fn ends_at_a_slash(&self) -> bool {
+        let anchors_key = self.before.splitn(5, '/').nth(4);
+        self.before.starts_with('/') && anchors_key.is_none()
     }
 
     /// One for each value of its claim, and none if the token lacks the claim.
@@ -95,7 +103,9 @@ impl Pattern {
         let plain = texts
             .filter(|text| !text.is_empty() && !text.contains('*') && !text.contains(separators));
         // Nor may a `*` stand for the separator, or it would cover what the game has made for `bob-2`.
-        let separator = after.chars().next().filter(|_| after.ends_with('*'));
+        // It can't if the claim's part of the address has ended before.
+        let has_ended = self.ends_at_a_slash() && after.contains('/');
+        let separator = after.chars().next().filter(|_| after.ends_with('*') && !has_ended);
         let limit = separator.map(|it| format!("!{it}")).unwrap_or_default();
         plain.map(|text| format!("{}{text}{after}{limit}", self.before)).collect()
     }
@@ -137,5 +147,40 @@ fn values(claims: &Map<String, Value>, name: &str) -> Vec<Value> {
             words.split(' ').map(Value::from).collect()
         }
         value => value.cloned().into_iter().collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn expanded(pattern: &str, nick: &str) -> Vec<String> {
+        let pattern = Pattern::try_from(pattern.to_owned()).unwrap();
+        let claims = Map::from_iter([("nick".to_owned(), nick.into())]);
+        pattern.expand(&claims, &pattern.separators([&pattern].into_iter()))
+    }
+
+    #[test]
+    fn a_claim_has_a_slash_only_in_the_last_part_of_an_address() {
+        let words = [
+            "/{nick}/ada/room/7",
+            "/purse/{nick}/room/7",
+            "/purse/{nick}-*",
+            "/purse/ada/{nick}/7",
+        ];
+        for pattern in words {
+            assert_eq!(expanded(pattern, "ada/room"), [""; 0], "{pattern}");
+            assert_eq!(expanded(pattern, "ada").len(), 1, "{pattern}");
+        }
+        assert_eq!(expanded("/purse/ada/room/{nick}", "eu/7"), ["/purse/ada/room/eu/7"]);
+        assert_eq!(expanded("room/{nick}", "eu/7"), ["room/eu/7"]);
+    }
+
+    #[test]
+    fn a_members_pattern_covers_it_beside_any_anchor() {
+        assert_eq!(expanded("/seat/{nick}/*", "ada"), ["/seat/ada/*"]);
+        assert_eq!(expanded("/seat/{nick}/room/*", "ada"), ["/seat/ada/room/*"]);
+        assert_eq!(expanded("/seat/{nick}-*", "ada"), ["/seat/ada-*!-"]);
+        assert_eq!(expanded("/seat/ada/room/{nick}/*", "eu"), ["/seat/ada/room/eu/*!/"]);
     }
 }
