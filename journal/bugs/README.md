@@ -656,3 +656,5 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [The directory that 7d97cce5 had saved counted as damaged](a-renamed-field-spoiled-the-memory.md)
 - [An OIDC claim with a slash reached a member of another's name, and a seat's pattern covered nothing](a-claim-with-a-slash.md)
 - [A player could name an actor that `decant actor call` couldn't call](a-key-with-a-star.md)
+- [Three commands answered wrongly with a lesser token](commands-with-lesser-tokens.md)
+- [An export sent a player's control characters to the terminal](an-export-printed-control-characters.md)

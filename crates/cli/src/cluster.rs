@@ -181,7 +181,12 @@ impl Cluster {
         let ask = async |address: String| {
             let node = self.entry.at(&address);
             let is_ready = node.ready().await.ok()?;
-            Some(((node.directory_memory().await.ok()?.freshness(), is_ready), node))
+            // A lesser token can't compare them, and so takes the first that is ready.
+            let freshness = match node.directory_memory().await {
+                Err(ClientError::ReadOnly) => None,
+                memory => Some(memory.ok()?.freshness()),
+            };
+            Some(((freshness, is_ready), node))
         };
         let answers = join_all(self.addresses().into_iter().map(ask)).await.into_iter().flatten();
         match answers.rev().max_by(|one, other| one.0.cmp(&other.0)) {

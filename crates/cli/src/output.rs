@@ -49,11 +49,12 @@ fn as_json(value: &impl Serialize) -> String {
 
 /// Makes JSON safe to print, and keeps its values. These characters can occur only within its texts.
 pub(crate) fn printable_json(json: &str) -> String {
-    let escape = |c: char| match c {
-        '\u{7f}'..='\u{9f}' => format!("\\u{:04x}", c as u32),
-        _ => c.into(),
-    };
-    json.chars().map(escape).collect()
+    let (mut printable, mut copied) = (String::with_capacity(json.len()), 0);
+    for (at, control) in json.char_indices().filter(|(_, it)| ('\u{7f}'..='\u{9f}').contains(it)) {
+        printable.extend([&json[copied..at], &format!("\\u{:04x}", control as u32)]);
+        copied = at + control.len_utf8();
+    }
+    printable + &json[copied..]
 }
 
 /// Writes a line of progress, or an error, to standard error. It may quote a player.

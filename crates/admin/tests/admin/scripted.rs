@@ -63,6 +63,7 @@ impl World {
     fn obey(&mut self, me: usize, command: Command) -> Result<Reply, Refusal> {
         let locate = |actor, node: &str| Location {
             actor,
+            id: None,
             node: node.into(),
             generation: Generation(1),
             url: None,

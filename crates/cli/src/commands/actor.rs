@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use clap::{Args, Subcommand};
-use decant_admin::Client;
+use decant_admin::{Client, ClientError};
 use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorSummary, ListRequest},
     quoting::for_a_shell,
     tags::{Hit, Query},
     tuning::tags::FOUND_AT_ONCE,
 };
-use decant_core::ids::Range;
+use decant_core::ids::{ActorId, Range};
 use decant_wire::Address;
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -148,7 +148,7 @@ impl List {
     async fn list(&self, cluster: &Cluster, output: Output, most: usize) -> Result<usize, Failure> {
         let kind = self.kind.clone();
         let ids = match &self.beside {
-            Some(actor) => Range::group(cluster.entry.status().await?.address_key.id_of(actor)),
+            Some(actor) => Range::group(id_of(&cluster.entry, actor).await?),
             None => Range::ALL,
         };
         let request = ListRequest { from: ids.first, stopped: self.stopped, parked: false, kind };
@@ -239,6 +239,15 @@ impl<'a> Pages<'a> {
 fn condition(actor: &ActorSummary) -> String {
     let word = format!("{:?}", actor.condition).to_lowercase();
     actor.why.iter().fold(word, |word, why| format!("{word}: {}", why.replace('\n', " ")))
+}
+
+/// Nodes of version 20 name no id, and show the key that gives it only to `admin.token`.
+async fn id_of(node: &Client, actor: &Address) -> Result<ActorId, ClientError> {
+    if let Some(id) = node.locate(std::slice::from_ref(actor)).await?.pop().and_then(|it| it.id) {
+        return Ok(id);
+    }
+    let key = node.status().await?.address_key;
+    (key != Default::default()).then(|| key.id_of(actor)).ok_or(ClientError::ReadOnly)
 }
 
 fn line(it: &ActorSummary) -> String {

@@ -26,7 +26,7 @@ impl Where {
     }
 }
 
-fn line(Location { actor, node, generation, url, pool, is_in_pool }: &Location) -> String {
+fn line(Location { actor, node, generation, url, pool, is_in_pool, .. }: &Location) -> String {
     let side = if *is_in_pool { "in" } else { "outside" };
     let pool = pool.as_ref().map(|pool| format!("\t{side} its pool {pool}")).unwrap_or_default();
     let beside = if actor.is_member() { format!("\tbeside {}", actor.group()) } else { "".into() };

@@ -62,7 +62,10 @@ impl Backup {
         for attempt in 1..=self.attempts {
             match self.attempt(cluster, owner, &mut so_far).await {
                 Ok(manifest) => return Ok(manifest),
-                Err(failure) if failure.kind == Kind::Refused && !so_far.may_be_closed => {
+                Err(failure)
+                    if matches!(failure.kind, Kind::Refused | Kind::Unauthorized)
+                        && !so_far.may_be_closed =>
+                {
                     return Err(failure);
                 }
                 Err(failure) => {
@@ -211,6 +214,7 @@ impl Node {
             Ok(Reply::Backup(status)) if status.node == self.identity.id => Ok(status),
             Ok(_) => Err(self.failure("it has restarted")),
             Err(ClientError::BadRequest(_)) => Err(self.failure("its release takes no backups")),
+            Err(why @ (ClientError::Unauthorized | ClientError::ReadOnly)) => Err(why.into()),
             Err(why) => Err(self.failure(why)),
         }
     }

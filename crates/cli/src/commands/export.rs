@@ -26,7 +26,7 @@ use super::backup::{Node, cut_all, next_cut};
 use crate::{
     cluster::{Access, Cluster},
     failure::{Failure, Kind, interruptible},
-    output::{count, time},
+    output::{count, printable_json, time},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -57,7 +57,9 @@ impl Export {
         let mut print = |lines: Lines| {
             lines.unreadable.iter().for_each(|it| note!("Left out {it}"));
             (actors, unreadable) = (actors + lines.actors, unreadable + lines.unreadable.len());
-            io::stdout().write_all(lines.text.as_bytes()).map_err(|why| match why.kind() {
+            io::stdout().write_all(printable_json(&lines.text).as_bytes()).map_err(|why| match why
+                .kind()
+            {
                 io::ErrorKind::BrokenPipe => Failure { kind: Kind::Interrupted, error: None },
                 _ => Kind::Interrupted.because(format!("the output is not whole: {why}")),
             })

@@ -17,7 +17,7 @@ use super::observed::{ActorUse, Times};
 use super::orders::Order;
 use super::tags::{Found, Query};
 use super::warning::Warning;
-use crate::ids::{AddressKey, Generation, MoveId, NodeId, Range};
+use crate::ids::{ActorId, AddressKey, Generation, MoveId, NodeId, Range};
 use crate::time::WallTime;
 use crate::version::Version;
 
@@ -253,6 +253,9 @@ pub enum Refusal {
 pub struct Location {
     /// The actor.
     pub actor: Address,
+    /// Its id, unless the node is of version 20.
+    #[serde(default)]
+    pub id: Option<ActorId>,
     /// The name of its owner.
     pub node: String,
     /// The owner's generation.

@@ -484,3 +484,15 @@ fn a_job_that_is_ordered_again_after_a_reset_says_that_it_ran_nowhere() -> Resul
     assert_eq!(days(cluster)?, [1]);
     Ok(())
 }
+
+#[test]
+fn an_export_sends_no_control_character_to_the_terminal() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    let mut record: Value = serde_json::from_str(&line_of(0))?;
+    record["state"]["name"] = "\u{9b}2J\u{7f}".into();
+    import(cluster, "", record.to_string())?.exits_with(0)?;
+    let printed = decant(cluster, "export").exits_with(0)?;
+    has(&printed, r"\u009b2J\u007f")?;
+    assert_eq!(parse(&printed)?["player/0"]["state"]["name"], record["state"]["name"]);
+    Ok(())
+}

@@ -47,3 +47,25 @@ fn a_group_stays_together_and_its_addresses_work_everywhere() -> Result<()> {
     })?;
     has(&admin("where /seat/di/table/eu/7")?, " beside table/eu/7")
 }
+
+#[test]
+fn lesser_tokens_get_a_right_answer_or_a_refusal() -> Result<()> {
+    let stage = &Stage::start(Plan { arguments: vec!["tables".into()], ..crate::plan(3) })?;
+    stage.player("ada", &Seat::beside(&Table::at(7), "ada"))?.ask(Bet(1))?;
+    let path = stage.credentials_dir().join("maria.support.token");
+    std::fs::write(&path, "x".repeat(32))?;
+    let lesser =
+        |line: &str| decant(stage, &format!("{line} --admin-token-file {}", path.display()));
+    for node in stage.running() {
+        let line = format!("bans --admin {}", stage.admin_address(&node));
+        eventually(|| lesser(&line).exits_with(0))?;
+    }
+
+    has(&lesser("actor list --beside table/7").exits_with(0)?, "/seat/ada/table/7")?;
+    has(&lesser("shapes").exits_with(0)?, "table")?;
+    for line in ["export".into(), format!("backup {}", crate::backups::url(stage, "one"))] {
+        let said = lesser(&line).exits_with(4)?;
+        check!(!said.contains("later cut") && !said.contains("Attempt"), "{said}")?;
+    }
+    Ok(())
+}
