@@ -294,6 +294,11 @@ impl Client {
         self.get("/v1/quarantine").await
     }
 
+    /// The same, and no lift that has expired without an answer takes effect afterwards.
+    pub async fn settled_quarantines(&self) -> Answer<Vec<Quarantined>> {
+        self.get("/v1/quarantine?settle=true").await
+    }
+
     /// Ends an actor's quarantine.
     pub async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
         self.order("/v1/quarantine/lift", &LiftRequest { actor: actor.clone() }).await
@@ -302,6 +307,11 @@ impl Client {
     /// The subjects that are kept out.
     pub async fn bans(&self) -> Answer<Vec<Banned>> {
         self.get("/v1/bans").await
+    }
+
+    /// The same, and no ban or lift that has expired without an answer takes effect afterwards.
+    pub async fn settled_bans(&self) -> Answer<Vec<Banned>> {
+        self.get("/v1/bans?settle=true").await
     }
 
     /// Disconnects a subject from every node, and keeps it out.

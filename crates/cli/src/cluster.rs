@@ -111,9 +111,13 @@ impl Access {
     ) -> Result<(), Failure> {
         let cluster = self.connect_for_a_view().await?;
         list(&cluster).await?;
-        let why = "no node that answers reaches the directory, so this may be out of date";
-        cluster.status.directory_reachable.then_some(()).ok_or_else(|| Kind::Unhealthy.because(why))
+        cluster.status.directory_reachable.then_some(()).ok_or_else(out_of_date)
     }
+}
+
+fn out_of_date() -> Failure {
+    Kind::Unhealthy
+        .because("no node that answers reaches the directory, so this may be out of date")
 }
 
 /// The cluster as the first node with a current view has it. Those before it are noted as `outdated`.
@@ -159,6 +163,21 @@ impl Cluster {
             true => ClientError::from(Refusal::NotReady).into(),
             false => Kind::Usage.because(format!("the cluster has no live node named {name}")),
         })
+    }
+
+    /// A list that no unanswered order can change afterwards. If the directory takes no write, it is what the node
+    /// knows, with the failure that says so.
+    pub(crate) async fn look<T>(
+        &self,
+        settled: impl AsyncFn(&Client) -> Result<T, ClientError>,
+        known: impl AsyncFn(&Client) -> Result<T, ClientError>,
+    ) -> Result<(T, Result<(), Failure>), Failure> {
+        if self.status.directory_reachable
+            && let Ok(list) = settled(&self.entry).await
+        {
+            return Ok((list, Ok(())));
+        }
+        Ok((known(&self.entry).await?, Err(out_of_date())))
     }
 
     /// The fleet as it is now, from any node that has joined, since the first may have been rolled.

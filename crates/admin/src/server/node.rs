@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::directory::{Entry, LAST_LIFT, LAST_SALVAGE, Outcome, Txn};
+use decant_core::api::directory::{Entry, LAST_LIFT, LAST_LOOK, LAST_SALVAGE, Outcome, Txn};
 use decant_core::api::operator::{
     ClusterStatus, Command, Location, MemberStatus, NodeStatus, Refusal, Reply, Standing,
 };
@@ -123,7 +123,8 @@ impl Node {
         others: Vec<Entry>,
         order: Option<Order>,
     ) -> Answer<()> {
-        let (directory, guards) = (self.directory()?, [key.clone(), LAST_LIFT.into()]);
+        let (directory, guards) =
+            (self.directory()?, [key.clone(), LAST_LIFT.into(), LAST_LOOK.into()]);
         let mut expect = Vec::from_iter(guards.iter().map(|it| (it.clone(), directory.value(it))));
         let lift = value.is_none().then(|| (LAST_LIFT.into(), Some(fastrand::u64(..).to_string())));
         let write = [vec![(key, value)], others, Vec::from_iter(lift)].concat();
@@ -144,6 +145,16 @@ impl Node {
             }
         }
         Err(Refusal::DirectoryUnreachable.into())
+    }
+
+    /// Voids each write of [`store`](Self::store) that is still on its way, and learns of all that have landed.
+    pub(super) async fn settle_writes(&self) -> Answer<()> {
+        let write = vec![(LAST_LOOK.into(), Some(fastrand::u64(..).to_string()))];
+        let directory = self.directory()?;
+        let is_settled = directory.transact(Txn { expect: Vec::new(), write }).await
+            == Outcome::Won
+            && directory.catch_up().await;
+        is_settled.then_some(()).ok_or(Refusal::DirectoryUnreachable.into())
     }
 
     /// All nodes must know of a salvage before its dead node leaves their views.

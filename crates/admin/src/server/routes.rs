@@ -365,7 +365,23 @@ async fn close_backup(State(node): Here, Body(body): Body<CloseBackupRequest>) -
     node.close_backup(body).await.map(Json)
 }
 
-async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
+#[derive(Deserialize)]
+struct Look {
+    #[serde(default)]
+    settle: bool,
+}
+
+impl Look {
+    async fn prepare(self, node: &Node) -> Answer<()> {
+        if self.settle { node.settle_writes().await } else { Ok(()) }
+    }
+}
+
+async fn quarantined(
+    State(node): Here,
+    Query(look): Query<Look>,
+) -> Answer<Json<Vec<Quarantined>>> {
+    look.prepare(&node).await?;
     let entries = node.entries(QUARANTINE)?.into_iter();
     let all = entries.flat_map(|(key, value)| {
         let quarantine = serde_json::from_str(&value).unwrap_or(Quarantine::ForAll(value));
@@ -483,7 +499,8 @@ async fn shapes(State(node): Here) -> Answer<Json<Vec<serde_json::Value>>> {
     node.shapes().map(Json)
 }
 
-async fn bans(State(node): Here) -> Answer<Json<Vec<Banned>>> {
+async fn bans(State(node): Here, Query(look): Query<Look>) -> Answer<Json<Vec<Banned>>> {
+    look.prepare(&node).await?;
     node.bans().await.map(Json)
 }
 

@@ -1,6 +1,7 @@
 //! `where`, `move` and `quarantine`.
 
 use clap::{Args, Subcommand};
+use decant_admin::Client;
 use decant_core::api::operator::Location;
 use decant_wire::Address;
 use serde_json::json;
@@ -68,7 +69,8 @@ enum Action {
 
 impl Quarantine {
     pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
-        let all = cluster.entry.quarantined().await?;
+        let (all, is_settled) =
+            cluster.look(Client::settled_quarantines, Client::quarantined).await?;
         let Some(Action::Lift { actor }) = self.action else {
             let lines = all.iter().map(|it| {
                 let player = it.player.as_ref().map(|player| format!("{player:?}"));
@@ -78,7 +80,7 @@ impl Quarantine {
             });
             let none = || "No actor is in quarantine.".into();
             output.result(&all, || lines.reduce(|a, b| a + "\n" + &b).unwrap_or_else(none));
-            return Ok(());
+            return is_settled;
         };
         if !all.iter().any(|it| it.actor == actor.as_str()) {
             return Err(Kind::Usage.because(format!("{actor} is not in quarantine")));

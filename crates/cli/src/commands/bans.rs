@@ -1,7 +1,7 @@
 //! `ban`, `unban` and `bans`.
 
 use clap::Args;
-use decant_admin::{BanOutcome, BanRequest, Banned};
+use decant_admin::{BanOutcome, BanRequest, Banned, Client};
 
 use crate::{
     cluster::Cluster,
@@ -61,7 +61,7 @@ fn report(outcome: &BanOutcome, done: String, output: Output) -> Result<(), Fail
 }
 
 pub(crate) async fn list(cluster: &Cluster, output: Output) -> Result<(), Failure> {
-    let bans = cluster.entry.bans().await?;
+    let (bans, is_settled) = cluster.look(Client::settled_bans, Client::bans).await?;
     let line = |Banned { subject, ban }: &Banned| {
         let until = ban.until.map_or("it is lifted".into(), time);
         let subject = subject.escape_debug();
@@ -69,5 +69,5 @@ pub(crate) async fn list(cluster: &Cluster, output: Output) -> Result<(), Failur
     };
     let text = bans.iter().map(line).reduce(|all, line| all + "\n" + &line);
     output.result(&bans, || text.unwrap_or_else(|| "Nobody is banned.".into()));
-    Ok(())
+    is_settled
 }

@@ -21,6 +21,9 @@ pub const ABORT: &str = "abort/";
 /// Gets a new value whenever a quarantine or a ban is lifted. A write of either expects the value
 /// that its node has seen, so one that lands late can't undo a lift.
 pub const LAST_LIFT: &str = "last-lift";
+/// Gets a new value whenever an operator looks at the bans or the quarantines. An order's write of either expects
+/// the value that its node has seen, so none that was given up lands after that look.
+pub const LAST_LOOK: &str = "last-look";
 /// Holds the cluster's time at which an operator last ordered a salvage. Actors then keep the ids of their
 /// [asks that run once](super::once) for longer.
 pub const LAST_SALVAGE: &str = "last-salvage";

@@ -23,7 +23,7 @@ use decant_core::api::{
 use decant_core::{ids::Range, time::WallTime};
 use decant_harness::{
     check,
-    cluster::{Cluster, Cut, Plan, StoreKind},
+    cluster::{Cluster, Cut, DirectoryKind, NetworkKind, Plan, StoreKind},
     eventually,
     stage::Stage,
 };
@@ -185,6 +185,55 @@ fn no_order_about_a_node_or_a_ban_takes_effect_after_its_command_has_ended() -> 
         has(&deliver(cluster.admin_address("n1"), &kept.try_recv()?)?, "the order had expired")?;
     }
     Ok(())
+}
+
+/// A line to the directory, and the write that is yet to go on it.
+type Stalled = (TcpStream, Vec<u8>);
+
+/// Passes all on to the directory, but for the first write that has these words. That line then stalls.
+fn stall_a_write(
+    directory: SocketAddr,
+    words: &'static str,
+) -> Result<(SocketAddr, mpsc::Receiver<Stalled>)> {
+    let (listener, (keep, kept)) = (TcpListener::bind("127.0.0.1:0")?, mpsc::channel());
+    let address = listener.local_addr()?;
+    thread::spawn(move || {
+        for mut node in listener.incoming().flatten() {
+            let keep = keep.clone();
+            thread::spawn(move || -> Result<()> {
+                let (mut line, mut bytes) = (TcpStream::connect(directory)?, vec![0; 1 << 20]);
+                let (mut answers, mut back) = (line.try_clone()?, node.try_clone()?);
+                thread::spawn(move || io::copy(&mut answers, &mut back));
+                while let length @ 1.. = node.read(&mut bytes)? {
+                    if String::from_utf8_lossy(&bytes[..length]).contains(words) {
+                        return Ok(keep.send((line, bytes[..length].to_vec()))?);
+                    }
+                    line.write_all(&bytes[..length])?;
+                }
+                Ok(line.shutdown(Shutdown::Both)?)
+            });
+        }
+    });
+    Ok((address, kept))
+}
+
+#[test]
+fn no_ban_takes_effect_after_the_operator_has_seen_that_it_has_not() -> Result<()> {
+    let (directory, network) = (DirectoryKind::Embedded, NetworkKind::Loopback);
+    let cluster = &Stage::start(Plan { directory, network, ..league(3) })?;
+    let (proxy, stalled) = stall_a_write(cluster.directory().address(0), "ban/mallory")?;
+    cluster.kill("n1")?;
+    cluster.set_own_settings("n1", &[&format!("directory.embedded=\"{proxy}\"")])?;
+    cluster.restart("n1")?;
+    cluster.wait_settled()?;
+
+    has(&decant(cluster, "ban mallory").exits_with(3)?, "outcome is unknown")?;
+    let bans = format!("bans --admin {}", cluster.admin_address("n2"));
+    has(&decant(cluster, &bans).exits_with(0)?, "Nobody is banned")?;
+    let (mut line, write) = stalled.try_recv()?;
+    line.write_all(&write)?;
+    thread::sleep(Duration::from_secs(1));
+    has(&decant(cluster, &bans).exits_with(0)?, "Nobody is banned")
 }
 
 #[test]

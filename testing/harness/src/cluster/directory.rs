@@ -62,7 +62,8 @@ impl Directory {
         if self.kind == DirectoryKind::Etcd { etcd_endpoints(&self.hosts()) } else { Vec::new() }
     }
 
-    pub(super) fn address(&self, member: usize) -> SocketAddr {
+    /// Where this member listens. The embedded directory is member 0.
+    pub fn address(&self, member: usize) -> SocketAddr {
         (self.site.network.directory(member), DIRECTORY_PORT).into()
     }
 
