@@ -659,3 +659,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Three commands answered wrongly with a lesser token](commands-with-lesser-tokens.md)
 - [An export sent a player's control characters to the terminal](an-export-printed-control-characters.md)
 - [A ban took effect after the operator had seen that it hadn't](a-ban-landed-after-the-look.md)
+- [A new node trusted a revoked key](a-new-node-trusted-a-revoked-key.md)

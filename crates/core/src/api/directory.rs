@@ -29,6 +29,8 @@ pub const LAST_LOOK: &str = "last-look";
 pub const LAST_SALVAGE: &str = "last-salvage";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
 pub const BAN: &str = "ban/";
+/// `revoked/NAME` holds the [keys](super::trust::KeyName) that this node has been told to distrust. All nodes distrust them.
+pub const REVOKED: &str = "revoked/";
 /// `refused/NAME` holds why the last run of that node refused to join, until a later run is admitted.
 pub const REFUSED: &str = "refused/";
 /// `schema/NUMBER` holds shapes of states and messages that a build of the game was admitted with.

@@ -7,13 +7,24 @@
 use std::time::Instant;
 
 use decant_admin::Reloader;
-use decant_core::driver::Event;
+use decant_core::{
+    api::{directory::REVOKED, trust::KeyName},
+    driver::Event,
+};
 use decant_credentials::read_file;
+use decant_directory::Directory;
 use decant_edge::Certificate;
-use tokio::sync::watch;
+use tokio::{
+    sync::{oneshot, watch},
+    task::JoinHandle,
+    time::sleep,
+};
 
-use super::{expiry::Expiry, stamps::Stamps};
-use crate::tuning::credentials::{INTERVAL, SETTLED_AFTER, TRUSTED_AGAIN_AFTER};
+use super::{expiry::Expiry, sharing, stamps::Stamps};
+use crate::tuning::{
+    credentials::{INTERVAL, SETTLED_AFTER, TRUSTED_AGAIN_AFTER},
+    startup::LOOK_GAP,
+};
 use crate::{
     clients::{Commands, EdgeCommand},
     config::{Config, ConfigError, Part, Secrets},
@@ -30,19 +41,36 @@ pub(super) struct Reload {
     pub(super) clients: Commands,
     pub(super) admin: Reloader,
     pub(super) findings: Findings,
+    pub(super) directory: Directory,
+    pub(super) revoked_by_others: Vec<KeyName>,
+    /// The last write of its own list.
+    pub(super) sharing: Option<JoinHandle<()>>,
 }
 
 /// A part of the credentials, and since when the looks have found just that.
 type Sighting = (Part, Instant);
 
 impl Reload {
-    pub(super) async fn run(mut self) {
+    /// `looks_first` hears once the node distrusts the keys that the cluster has revoked.
+    pub(super) async fn run(mut self, looks_first: oneshot::Sender<()>) {
+        let mut looks_first = Some(looks_first);
         let (mut last_look, mut expiry) = (Vec::new(), Expiry::default());
         let (mut stamps, mut stamped_at) = (Stamps::of(Vec::new()), Instant::now());
         let mut is_settled = false;
         loop {
             self.look_at_dates(&mut expiry);
-            tokio::time::sleep(INTERVAL).await;
+            // A node can't join before its first look, so that waits for no interval.
+            let began = Instant::now();
+            if looks_first.is_none() {
+                sleep(INTERVAL).await;
+            }
+            while !self.directory.is_read() && began.elapsed() < INTERVAL {
+                sleep(LOOK_GAP).await;
+            }
+            if self.directory.is_read() {
+                is_settled &= !self.share_revocations(looks_first.is_some());
+                _ = looks_first.take().map(|it| it.send(()));
+            }
             let is_unchanged = stamps.still_hold();
             if is_unchanged && is_settled {
                 continue;
@@ -54,6 +82,26 @@ impl Reload {
             (last_look, is_in_use) = self.look(&last_look);
             is_settled = is_in_use && stamped_at.elapsed() >= SETTLED_AFTER;
         }
+    }
+
+    /// Returns whether the node's own list has grown.
+    fn share_revocations(&mut self, is_first_look: bool) -> bool {
+        let (old, directory) = (self.secrets.borrow().clone(), self.directory.clone());
+        let (me, lists) = ((&*self.config.name, old.revoked_keys()), directory.entries(REVOKED));
+        let shared = sharing::compare(me, lists, |key| directory.value(key), is_first_look);
+        let has_grown = !shared.inherited.is_empty();
+        if has_grown || shared.of_others != self.revoked_by_others {
+            let new = old.also_revoking(&shared.inherited);
+            self.revoked_by_others = shared.of_others;
+            self.trust(&new).expect("the keys in use have been read before");
+            self.secrets.send_replace(new);
+        }
+        if let Some(txn) =
+            shared.txn.filter(|_| self.sharing.as_ref().is_none_or(JoinHandle::is_finished))
+        {
+            self.sharing = Some(tokio::spawn(async move { drop(directory.transact(txn).await) }));
+        }
+        has_grown
     }
 
     /// Takes each part that the last look has found too. One that differs may still be being written.
@@ -120,7 +168,8 @@ impl Reload {
     }
 
     fn trust(&self, new: &Secrets) -> Result<(), ConfigError> {
-        let (token_keys, trust) = new.trust(&self.config)?;
+        let (token_keys, trust) =
+            new.clone().also_revoking(&self.revoked_by_others).trust(&self.config)?;
         // The event loop goes first, so that it knows a new key before any client shows it.
         self.inbox.post(Input::Event(Event::Trust(trust.clone())));
         let keys = Box::new((token_keys, trust));

@@ -7,6 +7,7 @@ mod expiry;
 mod files;
 mod providers;
 mod revocations;
+mod sharing;
 mod stamps;
 
 use std::sync::Arc;
@@ -31,13 +32,13 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    /// Also returns what the clients' thread checks tokens with.
+    /// Also returns what the clients' thread checks tokens with, and word that this knows the cluster's revoked keys.
     pub(crate) fn start(
         config: &Config,
         services: &Services,
         inbox: Inbox,
         clients: Commands,
-    ) -> Result<(Self, Logins), Error> {
+    ) -> Result<(Self, Logins, oneshot::Receiver<()>), Error> {
         let secrets = services.secrets.clone();
         let (own, trust) = secrets.borrow().trust(config)?;
         inbox.post(Input::Event(Event::Trust(trust.clone())));
@@ -56,9 +57,21 @@ impl Upkeep {
         let kept =
             revocations::keep(config.data_dir.clone(), secrets.subscribe(), findings.clone());
         runtime.spawn(kept);
-        let (admin, settings) = (services.admin.clone(), config.clone());
-        runtime.spawn(Reload { config: settings, secrets, inbox, clients, admin, findings }.run());
+        let (looks_first, first_look) = oneshot::channel();
+        let reload = Reload {
+            config: config.clone(),
+            secrets,
+            inbox,
+            clients,
+            admin: services.admin.clone(),
+            findings,
+            directory: services.directory.clone(),
+            revoked_by_others: Vec::new(),
+            sharing: None,
+        };
+        runtime.spawn(reload.run(looks_first));
         let providers = config.oidc.iter().map(|it| (it.provider(), None)).collect();
-        Ok((Self { _stop: stop }, Logins::new(Verifier { own, providers }, trust, wishes)))
+        let logins = Logins::new(Verifier { own, providers }, trust, wishes);
+        Ok((Self { _stop: stop }, logins, first_look))
     }
 }

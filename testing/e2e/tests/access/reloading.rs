@@ -358,6 +358,24 @@ fn a_restart_trusts_no_key_again_whose_revocation_was_lost_by_a_slip() -> Result
 }
 
 #[test]
+fn a_node_with_a_new_disk_trusts_no_key_that_the_cluster_has_revoked() -> Result<()> {
+    let cluster = start(3, &[])?;
+    let token = player_token(&cluster, "ada");
+    install(&cluster, &[(file::REVOKED_KEYS, &key_name(cluster.credentials())?)])?;
+    fs::remove_file(cluster.credentials_dir().join(file::REVOKED_KEYS))?;
+    is_warned_of(&cluster, "revoked_keys: the file is empty or gone")?;
+
+    // In the end no node is left that has read the file.
+    for node in cluster.running() {
+        cluster.switch_off(&node, Disk::Empty)?;
+        cluster.restart(&node)?;
+        cluster.wait_settled()?;
+        is_refused(log_in(&cluster, &node, &token), Code::Denied, "not signed")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_public_key_that_is_added_below_a_secret_ends_no_session() -> Result<()> {
     let cluster = start(1, &[])?;
     let mut early = RawClient::joined(&cluster, "n1", "counter/1");
