@@ -2,35 +2,116 @@
 
 use std::io::{self, BufRead};
 
-use serde::Deserialize;
-use serde_json::value::RawValue;
-
 type Records<'a> = Box<dyn Iterator<Item = io::Result<Vec<u8>>> + 'a>;
 
-/// The lines of JSON Lines, of which a bad one spoils no other. Or else the elements of an array, or values that
-/// are indented over several lines. It also returns whether the records are lines.
+/// The lines of JSON Lines, or else the elements of an array, or values that are indented over several lines. A bad
+/// record spoils no other, as long as its end can be told. It also returns whether the records are lines.
 pub(crate) fn records<'a>(mut text: impl BufRead + 'a) -> io::Result<(Records<'a>, bool)> {
     if !matches!(text.fill_buf()?.trim_ascii_start(), [b'[', ..] | [b'{', b'\n' | b'\r', ..]) {
         return Ok((Box::new(text.split(b'\n')), true));
     }
-    let mut is_in_array = false;
-    let values = std::iter::from_fn(move || next_value(&mut text, &mut is_in_array).transpose());
-    Ok((Box::new(values), false))
+    let mut values = Values { text, is_in_array: false, column: 0 };
+    Ok((Box::new(std::iter::from_fn(move || values.next().transpose())), false))
 }
 
-fn next_value(text: &mut impl BufRead, is_in_array: &mut bool) -> io::Result<Option<Vec<u8>>> {
-    loop {
-        match (text.fill_buf()?.first(), *is_in_array) {
-            (None, false) => return Ok(None),
-            (None, true) => return Err(io::Error::other("the array is cut short")),
-            (Some(b'['), false) | (Some(b']'), true) => *is_in_array = !*is_in_array,
-            (Some(b' ' | b'\t' | b'\r' | b'\n' | b','), _) => {}
-            _ => break,
-        }
-        text.consume(1);
+/// Finds the ends of values by their brackets alone, since a parser can't go on after a mistake.
+struct Values<R> {
+    text: R,
+    is_in_array: bool,
+    /// That of the next byte.
+    column: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Within {
+    Brackets,
+    Text,
+    Escape,
+}
+
+impl<R: BufRead> Values<R> {
+    fn peek(&mut self) -> io::Result<Option<u8>> {
+        Ok(self.text.fill_buf()?.first().copied())
     }
-    let value = Box::<RawValue>::deserialize(&mut serde_json::Deserializer::from_reader(text))?;
-    Ok(Some(value.get().into()))
+
+    fn pass(&mut self, byte: u8) {
+        self.text.consume(1);
+        self.column = if byte == b'\n' { 0 } else { self.column + 1 };
+    }
+
+    fn next(&mut self) -> io::Result<Option<Vec<u8>>> {
+        while let Some(byte) = self.peek()? {
+            match (byte, self.is_in_array) {
+                (b'[', false) | (b']', true) => self.is_in_array = !self.is_in_array,
+                (b' ' | b'\t' | b'\r' | b'\n' | b',', _) => {}
+                _ => return self.value().map(Some),
+            }
+            self.pass(byte);
+        }
+        if !std::mem::take(&mut self.is_in_array) {
+            return Ok(None);
+        }
+        let why = "the array is cut short, or the record before lacks a bracket or a quote and has swallowed the rest";
+        Err(io::Error::new(io::ErrorKind::UnexpectedEof, why))
+    }
+
+    fn value(&mut self) -> io::Result<Vec<u8>> {
+        let (column, mut value, mut depth, mut within) =
+            (self.column, Vec::new(), 0, Within::Brackets);
+        while let Some(byte) = self.peek()? {
+            within = match (within, byte) {
+                (Within::Text | Within::Escape, b'\n') => {
+                    return self.skip_to(column).map(|()| value);
+                }
+                (Within::Text, b'\\') => Within::Escape,
+                (Within::Text, b'"') => Within::Brackets,
+                (Within::Text | Within::Escape, _) | (Within::Brackets, b'"') => Within::Text,
+                (Within::Brackets, b',' | b']' | b'\n') if depth == 0 && !value.is_empty() => break,
+                (Within::Brackets, _) => Within::Brackets,
+            };
+            self.pass(byte);
+            value.push(byte);
+            match (within, byte) {
+                (Within::Brackets, b'{' | b'[') => depth += 1,
+                (Within::Brackets, b'}' | b']') if depth <= 1 => break,
+                (Within::Brackets, b'}' | b']') => depth -= 1,
+                _ => {}
+            }
+        }
+        Ok(value)
+    }
+
+    /// After a lost quote, brackets mean nothing. The next record begins a line, in the column of the last.
+    fn skip_to(&mut self, column: usize) -> io::Result<()> {
+        let mut begins_line = false;
+        while let Some(byte) = self.peek()? {
+            let is_end = byte == b']' && self.column == 0;
+            if is_end || begins_line && byte == b'{' && self.column == column {
+                break;
+            }
+            begins_line = byte == b'\n' || begins_line && byte.is_ascii_whitespace();
+            self.pass(byte);
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_bad_element_spoils_no_other() {
+    let sound = |text: &str| {
+        let all = records(text.as_bytes()).unwrap().0.map(Result::unwrap);
+        Vec::from_iter(all.map(|it| {
+            serde_json::from_slice::<serde_json::Value>(&it).is_ok_and(|it| it["a"] == 1)
+        }))
+    };
+    for text in [
+        r#"[{"a": 1}, {"a": NaN, "b": "\"}"}, {"a": 1}]"#,
+        r#"[{"a": 1}, None, {"a": 1}]"#,
+        "[\n{\"a\": 1},\n{\"a: 1, \"b\": {}},\n{\"a\": 1}\n]\n",
+        "[\n {\"a\": 1},\n {\n  \"a: [\n   {\"a\": 1}\n  ]\n },\n {\"a\": 1}\n]\n",
+    ] {
+        assert_eq!(sound(text), [true, false, true], "{text}");
+    }
 }
 
 #[test]

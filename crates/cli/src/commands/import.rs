@@ -169,7 +169,19 @@ impl<'a> Importer<'a> {
             note!("This isn't JSON Lines, so each actor counts as one line.");
         }
         for (line, number) in records.zip(1..) {
-            let line = line.map_err(|why| Kind::Usage.because(format!("line {number}: {why}")))?;
+            let line = match line {
+                Ok(line) => line,
+                Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {
+                    self.refuse(number, why.to_string());
+                    break;
+                }
+                Err(why) => {
+                    self.send(batch).await?;
+                    return Err(
+                        Kind::Usage.because(format!("line {number} and all after it: {why}"))
+                    );
+                }
+            };
             match serde_json::from_slice::<Dump>(&line) {
                 Err(_) if line.trim_ascii().is_empty() => {}
                 Err(why) => self.refuse(number, why.to_string().replace(" at line 1 ", " at ")),

@@ -496,3 +496,12 @@ fn an_export_sends_no_control_character_to_the_terminal() -> Result<()> {
     assert_eq!(parse(&printed)?["player/0"]["state"]["name"], record["state"]["name"]);
     Ok(())
 }
+
+#[test]
+fn an_import_of_an_array_takes_all_but_its_bad_elements() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    let bad = line_of(1).replace("\"days\":0", "\"days\":NaN");
+    let cut_short = format!("[{},{bad},{},", line_of(0), line_of(2)).replace('\n', "");
+    let said = import(cluster, "", cut_short)?.exits_with(5)?;
+    ["Imported 2 actors", "2: expected value", "cut short"].iter().try_for_each(|it| has(&said, it))
+}
