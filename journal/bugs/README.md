@@ -661,3 +661,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A ban took effect after the operator had seen that it hadn't](a-ban-landed-after-the-look.md)
 - [A new node trusted a revoked key](a-new-node-trusted-a-revoked-key.md)
 - [One bad element of an array ended an import, and dropped good ones before it](a-bad-element-ended-an-import.md)
+- [A backup could have a shard as its source had left it](a-backup-beside-a-dead-target.md)

@@ -54,14 +54,14 @@ pub(crate) struct Finished {
 }
 
 impl Attempt {
-    /// The cuts, once there is one for each member that some node has named.
-    fn cuts(&self) -> Option<BTreeMap<NodeId, Cut>> {
+    /// The cuts, once there is one for each running member that some node has named.
+    fn cuts(&self, running: &[NodeId]) -> Option<BTreeMap<NodeId, Cut>> {
         let cut_of = |node: &NodeId| match self.steps.get(node)? {
             BackupStep::Cut(cut) => Some((*node, cut.clone())),
             _ => None,
         };
         let (_, first) = self.steps.keys().find_map(cut_of)?;
-        first.members.iter().map(cut_of).collect()
+        first.members.iter().filter(|it| running.contains(it)).map(cut_of).collect()
     }
 
     fn manifest(&self) -> Option<Manifest> {
@@ -112,13 +112,14 @@ impl World {
 
     pub(crate) fn poll_backup(&mut self) {
         let Some(mut attempt) = self.backups.attempt.take() else { return };
+        let running = Vec::from_iter(self.running().into_iter().filter_map(|it| self.node_on(it)));
         let has_failed = attempt.steps.values().any(|step| matches!(step, BackupStep::Failed(_)));
         if has_failed || self.now() > attempt.began + LONGEST_ATTEMPT {
             return self.end_backup("backups that failed");
         } else if let Some(manifest) = attempt.manifest() {
             self.backups.finished = Some(Finished { manifest, seen: attempt.seen });
             return self.end_backup("backups");
-        } else if let Some(cuts) = attempt.cuts().filter(|_| attempt.division.is_none()) {
+        } else if let Some(cuts) = attempt.cuts(&running).filter(|_| attempt.division.is_none()) {
             let Ok(ranges) = divide(&cuts) else { return self.end_backup("backups that failed") };
             attempt.division = Some(Division { cuts, ranges });
         }

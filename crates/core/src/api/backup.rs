@@ -77,7 +77,8 @@ pub struct Cut {
     /// See [`Manifest::clock_steps`].
     #[serde(default)]
     pub clock_steps: std::time::Duration,
-    /// The live nodes that it knew of, apart from those that were drained.
+    /// The nodes that it knew of, apart from those that were drained. A dead one counts until it is recovered,
+    /// since it may have run a shard that its source still holds.
     pub members: BTreeSet<NodeId>,
     /// The shards that its log had committed.
     pub shards: Vec<(Range, Generation)>,
