@@ -17,7 +17,6 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
         let (shard, range) = (piece.record(), piece.record().range);
         let first = Some(Range::group(range.first).first).filter(|it| *it < range.first)?;
         let owner = cx.view.member(cx.view.shard(first)?.owner)?;
-        let takes = relieves(&cx.me);
         let target = if !range.is_one_group() {
             return Some(Choice::isolate(shard, range.first));
         } else if owner.id() == cx.me.id {
@@ -25,9 +24,11 @@ pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
             if below.host == piece.host {
                 return Some(Choice::merge(vec![below.record(), shard]));
             }
-            placer::pick_by_share(cx, &[], takes)?
+            placer::pick_by_share(cx, &[], relieves(&cx.me))?
         } else {
-            (owner.takes_actors() && takes(owner.identity())).then(|| owner.id())?
+            // Even a canary takes it, since no share counts for more than a whole group.
+            let reads = owner.identity().can_follow(&cx.me) && owner.identity().can_relieve(&cx.me);
+            (owner.takes_actors() && reads).then(|| owner.id())?
         };
         Some(Choice::Move { range, target, purpose: Purpose::Required })
     })

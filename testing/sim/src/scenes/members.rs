@@ -179,6 +179,35 @@ fn a_group_that_the_release_before_has_cut_is_put_together() {
 }
 
 #[test]
+fn the_pieces_of_a_cut_group_follow_its_first_id_to_a_canary() {
+    let followed = std::cell::Cell::new(0);
+    tell_with(
+        |plan| plan.actors = 8,
+        |world| {
+            let is_below = |it: &u32| world.id_of(*it) < world.id_of(ANCHOR);
+            let Some(below) = (MEMBER..STRANGER).find(is_below) else { return Ok(()) };
+            world.sit(ANCHOR)?;
+            world.cut_around_the_anchor()?;
+            world.plan.has_groups = true;
+            let (canary, other) = (world.add_machine(), world.add_machine());
+            world.machines[canary].canary_millionths = Some(20_000);
+            [canary, other].into_iter().for_each(|host| world.start(host));
+            world.place(below, canary)?;
+            world.order_move(ANCHOR, other)?;
+            world.run_for(5 * SECOND)?;
+            ensure!(
+                world.owner(ANCHOR)? == canary,
+                Groups,
+                "the anchor stays apart from its member"
+            );
+            followed.update(|it| it + 1);
+            Ok(())
+        },
+    );
+    assert!(followed.get() > 0, "no seed has a member below its anchor");
+}
+
+#[test]
 fn a_letter_within_a_group_loses_no_commit_interval_on_a_late_node() {
     let adjust = |it: &mut Plan| {
         plan(it);
