@@ -123,11 +123,16 @@ impl Balancer {
             || !cx.is_past(self.calm_from)
             || cx.drains.may_go_on(cx.now.instant)
         {
-            return merge(cx, hosts);
+            // A roll can last for hours, and new groups don't wait for its end.
+            let may_pool = may_offer && cx.config.rebalance && only_drains_go_on(cx);
+            return may_pool
+                .then(|| pools::next(cx, hosts, false))
+                .flatten()
+                .or_else(|| merge(cx, hosts));
         }
         if may_offer
             && let Some(choice) =
-                pools::next(cx, hosts).or_else(|| canary::next(cx, hosts, &mut self.unwanted))
+                pools::next(cx, hosts, true).or_else(|| canary::next(cx, hosts, &mut self.unwanted))
         {
             return Some(choice);
         }
@@ -197,6 +202,13 @@ impl Balancer {
             cx.peers.note_failure(ended.target, Cargo::HeavyActor, now);
         }
     }
+}
+
+/// Whether a drain is under way or may follow, all that are about to drain are known, and no recovery is under way.
+fn only_drains_go_on(cx: &Context) -> bool {
+    (cx.drains.size() > 0 || cx.drains.may_go_on(cx.now.instant))
+        && !cx.drains.is_gathering(cx.now.instant)
+        && !cx.view.members().any(|it| it.standing == Standing::Dead && cx.view.names(it.id()))
 }
 
 /// Gives part of this node's surplus to the emptiest node.

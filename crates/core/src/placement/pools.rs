@@ -15,11 +15,13 @@ use crate::load::Load;
 use crate::peer::handoff::Purpose;
 use crate::placer;
 
-pub(super) fn next(cx: &mut Context, hosts: &Hosts) -> Option<Choice> {
+/// Unless all `is_calm`, groups only go to their pools, and aren't evened out there.
+pub(super) fn next(cx: &mut Context, hosts: &Hosts, is_calm: bool) -> Option<Choice> {
     if !cx.view.pools.are_used() || cx.me.canary_share().is_some() {
         return None;
     }
     let mut pools = Vec::from_iter(cx.view.pools.preferences.0.values().cloned());
+    pools.retain(|pool| is_calm || !cx.view.pools.suits(cx.me.id, Some(pool)));
     pools.sort();
     pools.dedup();
     cx.random.shuffle(&mut pools);

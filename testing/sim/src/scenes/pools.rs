@@ -346,3 +346,21 @@ fn a_member_takes_a_place_in_a_pool_only_beside_an_anchor_that_is_awake() {
         Ok(())
     });
 }
+
+#[test]
+fn a_match_moves_to_its_pool_while_another_node_drains() {
+    tell_balanced(with_pool, |world| {
+        const DRAINED: Host = 5;
+        // A plain client keeps that drain going.
+        world.sit_at(DRAINED, 0)?;
+        world.order_drain(DRAINED, Command::Drain);
+        world.run_for(2 * SECOND)?;
+        matches().try_for_each(|actor| world.sit_at(2, actor).map(drop))?;
+        world.run_for(5 * SECOND)?;
+        ensure!(!world.drain_status(DRAINED)?.safe, Contract, "the drain has ended");
+        let inside = world.matches_on(BIG[0])? + world.matches_on(BIG[1])?;
+        ensure!(inside == matches().count(), Progress, "only {inside} matches are in their pool");
+        world.order(DRAINED, Command::Uncordon);
+        Ok(())
+    });
+}
