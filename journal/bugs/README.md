@@ -662,3 +662,6 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A new node trusted a revoked key](a-new-node-trusted-a-revoked-key.md)
 - [One bad element of an array ended an import, and dropped good ones before it](a-bad-element-ended-an-import.md)
 - [A backup could have a shard as its source had left it](a-backup-beside-a-dead-target.md)
+- [An actor on a new node heard late of a dead client](a-new-node-heard-late-of-a-dead-client.md)
+- [No group moved to its pool while any node drained](no-group-moved-to-its-pool-in-a-drain.md)
+- [A group stayed cut while a canary had its first id](a-group-stayed-cut-beside-a-canary.md)

@@ -424,3 +424,28 @@ fn a_doubt_lasts_while_a_member_is_silent_and_keeps_no_other_absence_back() {
         },
     );
 }
+
+/// The actor's last node has started after the directory has forgotten the client's.
+#[test]
+fn a_new_node_tells_its_actors_of_a_client_whose_node_it_has_never_known() {
+    let rare_sweeps = |plan: &mut Plan| plan.config.sleep_after = Duration::from_secs(60);
+    tell_with(rare_sweeps, |world| {
+        world.place(SAVED, 1)?;
+        world.sit_at(1, SAVED)?;
+        world.stop(1, Death::Killed)?;
+        while world.owner(SAVED)? == 1 {
+            world.run_for(10 * MILLISECOND)?;
+        }
+        world.run_for(SECOND / 2)?;
+        let heir = world.owner(SAVED)?;
+        world.stop(heir, Death::Killed)?;
+        world.start(heir);
+        world.until_step("opened")?;
+        ensure!(!world.has_reported_an_absence(), Contract, "it has heard before");
+        let opened = world.now();
+        world.until("the absence", World::has_reported_an_absence)?;
+        let took = world.now() - opened;
+        ensure!(took < 2 * SECOND, Progress, "the actor has heard after {took} µs");
+        Ok(())
+    });
+}
