@@ -33,6 +33,8 @@ struct Watched {
     awaited: Option<(Round, Instant, u32)>,
     /// How long the last late one took, and until when that counts. What a link has dropped meanwhile is sent again by then.
     last_lag: (Duration, Instant),
+    /// The same for the latest that was late, however short. It lasts from one late echo to the next.
+    latest_lag: (Duration, Instant),
 }
 
 impl Echoes {
@@ -51,6 +53,9 @@ impl Echoes {
         };
         if it.wait(cx) > it.recent_lag(cx) {
             it.last_lag = (it.wait(cx), cx.after(TIME_FOR_LATE_MAIL));
+        }
+        if !it.wait(cx).is_zero() {
+            it.latest_lag = (it.wait(cx), cx.after(TIME_FOR_LATE_MAIL));
         }
         it.awaited = None;
     }
@@ -77,6 +82,19 @@ impl Echoes {
     /// How long a node's mail for this one may have been waiting.
     pub(super) fn lag_of(&self, cx: &Context, node: NodeId) -> Duration {
         self.nodes.get(&node).map_or(Duration::ZERO, |it| it.wait(cx).max(it.recent_lag(cx)))
+    }
+
+    /// The same for each living node whose mail has lately been late, without a gap while it stays so.
+    pub(super) fn lags(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
+        let lags = self.nodes.iter().map(|(&node, Watched { latest_lag: (lag, until), .. })| {
+            (
+                node,
+                self.lag_of(cx, node).max(if cx.is_past(*until) { Duration::ZERO } else { *lag }),
+            )
+        });
+        lags.filter(|&(node, lag)| {
+            !lag.is_zero() && cx.view.member(node).is_some() && !cx.view.is_dead(node)
+        })
     }
 
     /// The nodes whose clients' confirmations may be held up. Those of a draining one confirm nothing while they hand over.

@@ -231,11 +231,11 @@ impl Host {
             self.newcomers.add_actor(cx, id);
         }
         self.rates.charge(cx, &mut report);
-        for holder in report.retained.iter().flat_map(|it| &it.holders_behind) {
-            self.echoes.want(cx, *holder);
-        }
+        let behind = report.retained.as_mut().map(|it| std::mem::take(&mut it.holders_behind));
         let holds =
             self.actors.count_retained(&cx.config, &self.setup, &self.shards, (id, &mut report));
+        let behind = behind.filter(|_| self.actors.retention.has_many_pushes(&cx.config));
+        behind.into_iter().flatten().for_each(|holder| self.echoes.want(cx, holder));
         if self.add_holds(holds) {
             cx.notice(Notice::Refused(Refused::KeptBytes));
             self.actors.retention.alert_other_hosts();

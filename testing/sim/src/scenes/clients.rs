@@ -192,10 +192,8 @@ fn a_reader_is_not_closed_for_what_piles_up_while_its_node_stands_still() {
     }
 }
 
-/// No actor waits for a client, so what it retains has an end.
 #[test]
-#[should_panic(expected = "Some(TooSlow)")]
-fn excluded_a_reader_outlasts_a_node_that_is_late_by_many_times_what_its_actor_retains() {
+fn a_reader_outlasts_a_node_that_is_late_by_many_times_what_its_actor_retains() {
     tell_with(small_backlogs, |world| {
         let (speaker, listener) = speaker_and_listener(world)?;
         world.put_off_mail(1, 12 * SECOND);

@@ -450,3 +450,49 @@ fn accounts_that_confirm_nothing_leave_other_actors_their_retention() {
         },
     );
 }
+
+/// The node's pool has 1 MiB, and no room comes near its own limit.
+#[test]
+fn rooms_whose_arrears_would_fill_their_node_together_wait_and_close_no_reader() {
+    tell_with_any_hosts(
+        |plan| plan.config.memory_bytes = 8 << 20,
+        |world| {
+            let mut rooms = Vec::new();
+            for actor in (0..8).map(|number| ROOM + 100 * number) {
+                world.place(actor, 0)?;
+                let player = world.add_plain_player_at(1);
+                rooms.push((world.sit_at(0, actor)?, subscribe(world, player, actor)?));
+            }
+            world.put_off_mail(1, 8 * SECOND);
+            for _ in 0..50 {
+                rooms.iter().try_for_each(|it| world.send_from(it.0, broadcasts(1, 6_000)))?;
+                world.run_for(SECOND / 10)?;
+            }
+            let has_all = |world: &World, listener| world.log_of(listener).heard.len() == 51;
+            world.until("all broadcasts", |world| rooms.iter().all(|it| has_all(world, it.1)))
+        },
+    );
+}
+
+#[test]
+fn no_room_waits_for_a_client_that_does_not_read_though_its_node_is_late() {
+    tell_with(
+        |plan| plan.config.retention_bytes = 1_000_000,
+        |world| {
+            world.place(ROOM, 0)?;
+            let (speaker, player) = (world.sit_at(0, ROOM)?, world.add_plain_player_at(1));
+            let listener = subscribe(world, player, ROOM)?;
+            world.delay_packets(0, 1, SECOND / 4);
+            world.trickle(player);
+            world.stop_reading(player, true);
+            for _ in 0..200 {
+                let began = world.now();
+                world.ask(speaker, broadcasts(1, 20_000))?;
+                ensure!(world.now() - began < SECOND / 2, Undisturbed, "the speaker has waited");
+                world.run_for(SECOND / 20)?;
+            }
+            world.stop_reading(player, false);
+            world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
+        },
+    );
+}

@@ -1,5 +1,6 @@
 //! The actor's side of its clients: sessions, and what each is sent.
 
+pub(super) mod arrears;
 pub(super) mod fan_out;
 pub(super) mod feed;
 pub(super) mod introductions;

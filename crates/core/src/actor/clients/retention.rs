@@ -3,18 +3,20 @@
 //! A client causes its *answers*, so those are bounded by making its asks wait, and close no reader. Others
 //! cause its *pushes*, so nobody waits for those: beyond `retention_bytes` the sessions that are furthest
 //! behind are closed as too slow. A broadcast counts once, however many sessions lack it. A session's
-//! [`Arrears`] don't count against it.
+//! [arrears](super::arrears) don't count against it.
 //!
 //! The actor reports both to its node, which bounds the sums for each player and for all. It does that
 //! with [`Hold`]s, and with orders to [`Shed`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use decant_wire::{Code, Failure};
 use rustc_hash::FxHashSet;
 
+use super::arrears::Awaited;
 use super::feed::Feed;
 use super::session::Session;
 use super::sessions::Sessions;
@@ -24,11 +26,12 @@ use crate::actor::turns::turn::Input;
 use crate::actor::{Actor, Report, Setup};
 use crate::api::access::SubjectId;
 use crate::api::config::Config;
-use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES, PARTS_TO_ASK_A_HOLDER};
+use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES};
 use crate::api::tuning::credit::RETENTIONS_FOR_LATE_NODES;
 use crate::api::tuning::limits::MAX_RUNTIME_BYTES;
 use crate::ids::{NodeId, NodeSet, SessionId};
 use crate::mail::News;
+use crate::time::Instant;
 
 /// A reason for which a node has messages wait.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -39,6 +42,8 @@ pub(crate) enum Hold {
     AsksOf(SubjectId),
     /// This player has more than that with its pushes, so it may send nothing on a channel that is behind.
     ChannelsOf(SubjectId),
+    /// Arrears fill half of the node's pool, so the actors that have any wait for their holders.
+    Arrears,
 }
 
 /// An order to close the sessions that are furthest behind with their pushes.
@@ -58,12 +63,14 @@ impl Shed {
 #[derive(Default, Clone)]
 pub(crate) struct Limits {
     /// The most pushes that one actor retains.
-    push_bytes: usize,
+    pub(super) push_bytes: usize,
     /// What is retained for one session of a player alone before its messages wait. So those never close it.
     own_bytes: usize,
     pub(crate) holds: FxHashSet<Hold>,
     /// The nodes whose clients may fall behind through no fault of their own.
     pub(crate) late_holders: NodeSet,
+    /// How long the mail takes to and from each living node for which that has lately been late.
+    pub(crate) lags: BTreeMap<NodeId, Duration>,
     /// How many bytes of answers they have ever come to retain. Hundreds of visits can be out at once, and
     /// none knows of the holds that the others' answers will cause. So they stop when this is a quota ahead
     /// of what the node has counted.
@@ -93,35 +100,12 @@ pub(crate) struct Weights {
     pub(crate) arrears: usize,
 }
 
-/// What a session has fallen behind while its holder was late, and has not caught up on since.
-#[derive(Debug, Default)]
-pub(in crate::actor) struct Arrears {
-    bytes: usize,
-    /// All that was unread at the last look.
-    unread: usize,
-}
-
-impl Arrears {
-    fn count(&mut self, unread: usize, is_holder_late: bool) -> usize {
-        let growth = unread.saturating_sub(std::mem::replace(&mut self.unread, unread));
-        self.bytes = unread.min(self.bytes + if is_holder_late { growth } else { 0 });
-        self.bytes
-    }
-
-    /// They aren't stored. But an earlier owner has left so many `bytes` unread only if they were arrears.
-    pub(in crate::actor) fn inherit(&mut self, bytes: usize, setup: &Setup) {
-        if bytes > setup.retention.push_bytes {
-            *self = Self { bytes, unread: bytes };
-        }
-    }
-}
-
 #[derive(Debug, Default, Clone)]
 pub(crate) struct Retained {
     pub(crate) all: Weights,
     /// In ascending order. This leaves out what may have been confirmed before a move.
     pub(crate) players: Vec<(SubjectId, Weights)>,
-    /// The nodes whose clients are so far behind that it matters whether they are late themselves.
+    /// The nodes whose clients are beyond their allowance.
     pub(crate) holders_behind: BTreeSet<NodeId>,
 }
 
@@ -148,6 +132,7 @@ struct Share {
     /// How much of all that may have been confirmed before a move.
     doubted: usize,
     arrears: usize,
+    awaited: Option<Awaited>,
     /// Its node, unless its client is away.
     holder: Option<NodeId>,
     is_stalled: bool,
@@ -199,13 +184,15 @@ impl Actor {
         if self.mailbox.sheds() {
             return;
         }
+        let when = (run.now, self.catches_up(run.now));
         let (setup, sessions) = (run.runner.setup, &mut self.runtime.sessions);
         sessions.trim_feed();
-        let mut shares = sessions.shares(setup);
+        let mut shares = sessions.shares(setup, when);
         for (session, reason) in take_too_slow(setup, &mut shares, order) {
             let why = Failure::new(Code::TooSlow, reason);
             self.mailbox.from_within.push_front(Input::Leave { session, why });
         }
+        let awaited = shares.iter().filter_map(|it| it.awaited).max();
         let mut retained = add_up(setup, shares);
         // What only a round needs has the room that is left, and so closes nobody.
         let most = setup.retention.push_bytes.min(Shed::bound(order));
@@ -216,6 +203,7 @@ impl Actor {
             run.report.answered += growth;
         }
         sessions.meter = Meter { answers: retained.all.answers, ..Meter::default() };
+        self.wait_if_need_be(run, retained.all, awaited);
         run.report.retained = Some(retained);
     }
 }
@@ -279,7 +267,7 @@ impl Sessions {
     }
 
     /// The shares of the sessions that are beyond their allowance, and whose holders have had the time to attach.
-    fn shares(&mut self, setup: &Setup) -> Vec<Share> {
+    fn shares(&mut self, setup: &Setup, when: (Instant, bool)) -> Vec<Share> {
         let known = self.all.current_mut().filter(|(_, it)| !it.awaits_holder());
         let allowance = setup.tuning.credit.session_allowance_bytes;
         let shares = known.filter_map(|(&session, it)| {
@@ -288,8 +276,7 @@ impl Sessions {
             let own = it.unread.own_bytes() - answered;
             let in_feed = self.feed.bytes_from(it.unread.needs(&self.feed));
             let holder = Some(it.holder.node).filter(|_| !it.is_away());
-            let is_late = holder.is_some_and(|it| setup.retention.late_holders.contains(&it));
-            let arrears = it.arrears.count(own + in_feed, is_late);
+            let (arrears, awaited) = it.count_arrears(own + in_feed, setup, when);
             (answers.max(own + in_feed) > allowance).then(|| {
                 let (player, doubted, is_stalled) =
                     (it.player(), it.doubted_bytes, it.is_stalled());
@@ -301,6 +288,7 @@ impl Sessions {
                     in_feed,
                     doubted,
                     arrears,
+                    awaited,
                     holder,
                     is_stalled,
                 }
@@ -394,16 +382,18 @@ type Pick<'a> = &'a mut dyn FnMut(&Share) -> bool;
 
 fn add_up(setup: &Setup, mut shares: Vec<Share>) -> Retained {
     let allowance = setup.tuning.credit.session_allowance_bytes;
-    let all = shares.iter().fold(Sum::default(), |sum, it| sum.with(it, allowance)).bytes();
+    let sum = |shares: &[Share], count: Count| {
+        shares.iter().fold(Sum::default(), |sum, it| sum.with(&count(it), allowance)).bytes()
+    };
+    let arrears = |shares: &[Share]| {
+        sum(shares, Share::without_doubts).pushes - sum(shares, Share::without_arrears).pushes
+    };
+    let all = Weights { arrears: arrears(&shares), ..sum(&shares, Share::clone) };
     shares.sort_unstable_by_key(|it| it.player);
     let players = shares.chunk_by(|a, b| a.player == b.player).filter_map(|own| {
-        let [bytes, owed] = [Share::without_doubts, Share::without_arrears].map(|count: Count| {
-            own.iter().fold(Sum::default(), |sum, it| sum.with(&count(it), allowance)).bytes()
-        });
-        let bytes = Weights { arrears: bytes.pushes - owed.pushes, ..bytes };
+        let bytes = Weights { arrears: arrears(own), ..sum(own, Share::without_doubts) };
         Some((own[0].player?, bytes)).filter(|_| bytes != Weights::default())
     });
-    let least = setup.retention.push_bytes / PARTS_TO_ASK_A_HOLDER;
-    let holders_behind = shares.iter().filter(|_| all.pushes > least).filter_map(|it| it.holder);
+    let holders_behind = shares.iter().filter_map(|it| it.holder);
     Retained { all, players: players.collect(), holders_behind: holders_behind.collect() }
 }

@@ -5,10 +5,10 @@ use std::cell::OnceCell;
 use decant_wire::{Binding, Code, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
+use super::arrears::Arrears;
 use super::feed::Feed;
 use super::introductions::Acquaintance;
 use super::presence::Attendance;
-use super::retention::Arrears;
 use super::rights::Rights;
 use super::sending::Sending;
 use super::unread::Unread;
@@ -348,6 +348,7 @@ impl Session {
         self.unread.forget(feed, received);
         let (own, left) = (own - self.unread.own_bytes(), self.unread.bytes(feed));
         self.sending.slide(left);
+        self.arrears.confirmed += all.saturating_sub(left);
         self.stalled_ms = self.stalled_ms.saturating_sub(ms_to_read(all.saturating_sub(left)));
         (own, all.saturating_sub(left + own))
     }

@@ -150,6 +150,10 @@ impl Mailbox {
         matches!(self.from_within.all.front(), Some(Input::Leave { .. }))
     }
 
+    pub(in crate::actor) fn has_news(&self) -> bool {
+        self.from_clients.news > 0
+    }
+
     pub(in crate::actor) fn is_unused(&self) -> bool {
         self.len() == 0 && !self.has_postponed() && self.line.is_empty()
     }

@@ -121,6 +121,7 @@ impl Actor {
             && !self.state.is_only_in_image()
             && !self.has_lost_unsaved_turns()
             && !self.must_become_careful(run)
+            && !self.waits_for_holders()
             && !run.runner.has_outlived_quarantine(self.address(), self.life())
             && run.runner.setup.retention.answered() <= run.terms.may_answer_upto
             && let Some(input) = self.next_input(run, &Group::default())
@@ -133,7 +134,9 @@ impl Actor {
             if self.runtime.sessions.is_due_a_look() {
                 self.shed_slow_clients(run, None);
             }
+            // Its node counts arrears after each visit, and must be able to have it wait before they fill the pool.
             let has_delivered_much = run.report.deliveries >= DELIVERIES_PER_VISIT
+                || run.report.retained.as_ref().is_some_and(|it| it.all.arrears > 0)
                 || run.report.solo.is_some_and(|(_, bytes)| bytes >= SMALL_BYTES);
             if run.lap() >= slice_end || has_delivered_much {
                 return;

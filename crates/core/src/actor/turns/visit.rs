@@ -430,9 +430,10 @@ impl Visit {
         if has_slept_enough || (self.sweeps_slept > 0 && !setup.keeps_closed_streams) {
             actor.runtime.letters.age_closed(setup, self.sweeps_slept, time);
         }
+        let has_waited = actor.end_wait(time);
         if chores.sweep && actor.halt().is_none() {
             actor.sweep(run, chores);
-        } else if (actor.runtime.sessions.is_due_a_look() || chores.shed.is_some())
+        } else if (has_waited || actor.runtime.sessions.is_due_a_look() || chores.shed.is_some())
             && actor.halt().is_none()
         {
             actor.shed_slow_clients(run, chores.shed);

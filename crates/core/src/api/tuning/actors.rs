@@ -42,7 +42,7 @@ pub(crate) const DIGEST_PATIENCE: Duration = super::ms(50);
 /// this much longer. It is
 /// asked again within half of that.
 pub(crate) const TIME_FOR_LATE_MAIL: Duration = super::mail::LONGEST_RESEND.saturating_mul(2);
-/// Once an actor retains one part in this many of `retention_bytes`, its node finds out which of its clients' nodes are late.
+/// Once a node's actors retain one part in this many of `retention_bytes`, it finds out which of their clients' nodes are late.
 pub(crate) const PARTS_TO_ASK_A_HOLDER: usize = 16;
 /// While all asks of a node wait, a client that is this far behind the least rate in reading its answers is closed.
 pub(crate) const TIME_TO_CONFIRM_MS: u64 = 30_000;

@@ -108,6 +108,9 @@ pub(crate) const MEMORY_FOR_FULL_POOLS: u64 = 1 << 30;
 pub(crate) const MEMORY_PARTS_FOR_RETENTION: u64 = 8;
 /// An actor retains up to this many times `retention_bytes` more, of what has piled up while clients' nodes were late.
 pub(crate) const RETENTIONS_FOR_LATE_NODES: usize = 2;
+/// Beyond that it waits for a late node, but only for a client that confirms `paid_resend_bytes` in this many of that
+/// node's round trips. One that reads at once needs two or three.
+pub(crate) const LAGS_PER_PORTION: u32 = 8;
 /// One node's actors take as many of a player's messages, bytes and sessions as this many gateways allow.
 pub(crate) const GATEWAYS_PER_PLAYER: u64 = 2;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.

@@ -2,7 +2,7 @@
 //!
 //! Answers and pushes each have a pool, so that neither is punished for the other. Too many answers make
 //! asks wait: a player's own at its *quota*, and everybody's only when the pool is full. Too many pushes
-//! close channels, at the actor that retains most of them.
+//! close channels, at the actor that retains most of them. Arrears have their actors wait before it comes to that.
 //!
 //! All hosts share the sums. Only an actor that retains more than its sessions' allowances takes their lock.
 
@@ -16,6 +16,7 @@ use super::Actors;
 use crate::actor::{Hold, Report, Retained, Setup, Shed, Weights};
 use crate::api::access::SubjectId;
 use crate::api::config::Config;
+use crate::api::tuning::actors::PARTS_TO_ASK_A_HOLDER;
 use crate::host::shard::Shards;
 use crate::ids::ActorId;
 use crate::pool::lock;
@@ -39,6 +40,7 @@ struct Shared {
     ledger: Mutex<Ledger>,
     /// The ledger's sum of answers, which each visit needs.
     answers: AtomicUsize,
+    pushes: AtomicUsize,
     /// How much of all that was [answered](crate::actor::Limits::answered) the reports have yet told of.
     counted: AtomicUsize,
     /// How often a host has found a new hold, or has left an order for another.
@@ -60,6 +62,7 @@ impl Shared {
         let mut ledger = lock(&self.ledger);
         let result = change(&mut ledger);
         self.answers.store(ledger.all.answers, Relaxed);
+        self.pushes.store(ledger.all.pushes, Relaxed);
         result
     }
 }
@@ -96,6 +99,11 @@ impl Retention {
 
     pub(in crate::host) fn may_answer_upto(&self, config: &Config) -> usize {
         self.node.counted.load(Relaxed) + quota(config, self.node.answers.load(Relaxed))
+    }
+
+    /// Whether so much is retained that it matters which nodes are late.
+    pub(in crate::host) fn has_many_pushes(&self, config: &Config) -> bool {
+        self.node.pushes.load(Relaxed) > config.most_pushes_bytes() / PARTS_TO_ASK_A_HOLDER
     }
 
     pub(in crate::host) fn alert_other_hosts(&mut self) {
@@ -146,7 +154,10 @@ impl Ledger {
             [asks, (answers + pushes > config.quota_bytes()).then_some(Hold::ChannelsOf(*player))]
         });
         let is_full = self.all.answers > config.retention_pool_bytes();
-        own.flatten().chain(is_full.then_some(Hold::AllAsks))
+        let is_far_behind = self.all.arrears > config.retention_pool_bytes() / 2;
+        own.flatten()
+            .chain(is_full.then_some(Hold::AllAsks))
+            .chain(is_far_behind.then_some(Hold::Arrears))
     }
 
     /// An actor that has to close sessions, after the report of `grown`. It counts as having done so.
@@ -171,6 +182,7 @@ impl Ledger {
         // Its next report has the truth. Whole sessions go, which is usually far more than the excess.
         let mut left = self.actors[&id].clone();
         left.all.pushes -= bytes.min(left.all.pushes);
+        left.all.arrears = left.all.arrears.min(left.all.pushes);
         left.players.retain_mut(|(player, own)| {
             if order == Shed::AllOf(*player) || matches!(order, Shed::DownTo(_)) {
                 (own.pushes, own.arrears) = (0, 0);

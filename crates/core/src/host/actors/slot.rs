@@ -248,11 +248,10 @@ impl Slot {
 
     /// Whether a visit would have anything to do, timers aside.
     pub(in crate::host) fn has_work(&self) -> bool {
-        let of_actor = |actor: &Actor| actor.halt().is_none() && actor.waiting() > 0;
         !self.mail.envelopes().is_empty()
             || !self.followed.is_empty()
             || (self.remedy.is_some() && !self.remedy_waits)
             || self.chores != Chores::default()
-            || self.actor.as_deref().map_or(!self.is_asleep(), of_actor)
+            || self.actor.as_deref().map_or(!self.is_asleep(), Actor::has_turns_to_run)
     }
 }
