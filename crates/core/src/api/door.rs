@@ -137,6 +137,9 @@ pub enum DoorAction {
     Close,
 }
 
+/// Why `Restore` fails at a node that has no room. Any other reason may lie in one socket.
+pub const NO_ROOM: &str = "the node has all the connections that it can hold";
+
 /// What a door reports.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]

@@ -80,6 +80,8 @@ pub(super) struct Departure {
     retries: u32,
     /// How many of those the target has refused, as it does once it is full.
     refusals: u32,
+    /// The most sockets in the next batch. A refusal may be due to one of them, which must not keep the others here.
+    most_sockets: usize,
     /// Whether the last pick found nothing to move.
     idle: bool,
     remind_at: Instant,
@@ -110,6 +112,7 @@ impl Departure {
             released: BatchNumber(0),
             retries: 0,
             refusals: 0,
+            most_sockets: usize::MAX,
             idle: false,
             remind_at: cx.now.instant,
             picked_at: cx.now.instant,
@@ -247,7 +250,7 @@ impl Departure {
             Stage::Resting(until) if !cx.is_past(until) => cx.wake_at(until),
             Stage::Resting(_) if cx.may_do(Work::Clients, Urgency::Awaited) => {
                 self.enter(cx, Stage::Picking);
-                self.act(cx, DoorAction::Pick(self.batches.next_size(cx)));
+                self.act(cx, DoorAction::Pick(self.batches.next_size(cx).min(self.most_sockets)));
             }
             Stage::Sent { restored } if !self.is_parked => {
                 self.watch_batch(cx, partitions, restored)
@@ -312,6 +315,7 @@ impl Departure {
         cx.counters.sockets_moved += sockets as u64;
         self.batches.add(sockets, self.picked_at, cx.now.instant);
         (self.released, self.retries, self.refusals) = (self.number, 0, 0);
+        self.most_sockets = usize::MAX;
         self.send(cx, Request::Inject(Vec::new()));
         self.act(cx, DoorAction::Release);
         self.rest(cx, cx.config.tuning.doors.least_rest);
@@ -369,6 +373,9 @@ impl Departure {
             }
             (Answer::NotRestored(number, reason), Stage::Sent { .. }) if number == self.number => {
                 self.refusals += 1;
+                // Before its first release a move has few tries.
+                self.most_sockets =
+                    if self.has_released() { self.batch.len() / 2 } else { 0 }.max(1);
                 self.retry(cx, partitions, &reason);
             }
             (Answer::Trace(_), Stage::Finished) => self.send(cx, Request::Traced(None)),

@@ -28,7 +28,7 @@ use self::departure::{Departure, Ending};
 use self::planner::Planner;
 pub(crate) use self::planner::{are_settled, status};
 pub(crate) use self::repairs::Repairs;
-use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
+use crate::api::door::{DoorAction, DoorEvent, DoorId, NO_ROOM, Ownership};
 use crate::api::operator::{MoveStatus, Notice};
 use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::cluster::writes::{Verdict, Write};
@@ -38,7 +38,7 @@ use crate::hold_points::HoldPoints;
 use crate::ids::{MoveId, NodeId};
 use crate::load::Cargo;
 use crate::partitions::Partitions;
-use crate::peer::door::{DoorMessage, Request};
+use crate::peer::door::{Answer, DoorMessage, Request};
 use crate::placer;
 use crate::time::Instant;
 
@@ -80,6 +80,8 @@ pub(crate) struct Doors {
     planner: Planner,
     /// Whether this drain has had sockets that no node would take. Its clients are then asked to hand over too.
     pub(crate) lacks_takers: bool,
+    /// Whether the last batch that was refused in this drain had room. Then more nodes wouldn't help.
+    pub(crate) has_bad_sockets: bool,
     pub(crate) holds: HoldPoints,
     pub(crate) repairs: Repairs,
     /// Whether the node is so new that its kernel lets in no forwarder yet, or has never heard the holder.
@@ -297,6 +299,9 @@ impl Doors {
             (Role::Leaving(departure), DoorMessage::ToSource(answer))
                 if from == departure.target =>
             {
+                if let Answer::NotRestored(_, reason) = &answer {
+                    self.has_bad_sockets = !reason.ends_with(NO_ROOM);
+                }
                 departure.check_hold_point(cx, &mut self.holds);
                 departure.hear(cx, partitions, answer);
             }
@@ -316,6 +321,7 @@ impl Doors {
     /// Starts this node's part of the plan: claims, and moves of its own doors.
     pub(crate) fn tick(&mut self, cx: &mut Context, drains: Drains, connections: u64) {
         self.lost.clear();
+        self.has_bad_sockets &= cx.is_emptying();
         self.lacks_takers = cx.is_emptying()
             && !self.here.is_empty()
             && (self.lacks_takers

@@ -110,21 +110,36 @@ impl Node {
             self.close_clients();
             self.partitions.list_leavers(&self.cx);
         } else if self.doors.lacks_takers && has_way_out && self.too_little_room() != Some(0) {
+            if self.gives_up_on_sockets() {
+                self.cut_some();
+            }
             self.partitions.list_leavers(&self.cx);
         } else {
             self.partitions.keep_clients(&self.cx);
         }
     }
 
+    /// The last call for the sockets that no target has taken. Those that only lack room wait for more, if the node can.
+    fn gives_up_on_sockets(&self) -> bool {
+        let is_due = self.cx.drain_deadline.filter(|it| it.is_last_call(self.cx.now.instant));
+        let is_in_vain =
+            self.doors.has_bad_sockets && self.cx.view.reachable && !self.hosts.has_work();
+        is_due.is_some_and(|it| it.is_firm() || is_in_vain)
+    }
+
     fn close_clients(&mut self) {
-        let at_start = self.placement.drain.connections_at_start();
         if self.is_last_call() {
-            let ticks = self.cx.drain_deadline.map_or(1, |it| it.ticks_for_closing());
-            let most = at_start.max(self.partitions.connection_count()).div_ceil(ticks);
-            self.partitions.cut_any(most);
+            self.cut_some();
         } else {
-            self.partitions.cut_vanished(&self.cx, at_start);
+            self.partitions.cut_vanished(&self.cx, self.placement.drain.connections_at_start());
         }
+    }
+
+    /// Closes one tick's part of the clients.
+    fn cut_some(&mut self) {
+        let ticks = self.cx.drain_deadline.map_or(1, |it| it.ticks_for_closing());
+        let at_start = self.placement.drain.connections_at_start();
+        self.partitions.cut_any(at_start.max(self.partitions.connection_count()).div_ceil(ticks));
     }
 
     /// Why the clients keep the drain from ending.

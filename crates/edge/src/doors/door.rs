@@ -4,7 +4,7 @@ use std::{io, mem, net::SocketAddr, time::Instant};
 
 use bytes::Bytes;
 use decant_core::{
-    api::door::{DoorEvent, Ownership},
+    api::door::{DoorEvent, NO_ROOM, Ownership},
     ids::ConnectionId,
 };
 use mio::Token;
@@ -134,7 +134,7 @@ impl Door {
         let restored: io::Result<Vec<_>> = if table.make_room(images.len() + self.expected) {
             images.iter().map(|image| table.restore(image)).collect()
         } else {
-            Err(io::Error::other("the node has all the connections that it can hold"))
+            Err(io::Error::other(NO_ROOM))
         };
         self.promised = if restored.is_ok() { self.expected } else { kept };
         table.promised += self.promised;

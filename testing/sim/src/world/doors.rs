@@ -38,6 +38,8 @@ pub(super) struct Doors {
     are_routed: bool,
     /// The machines that restore no socket, as if they had all the connections that they can hold.
     full: Vec<Host>,
+    /// In a story, a player whose socket no other machine can restore.
+    unroutable: Option<usize>,
     /// Those at which logins have taken all room that wasn't kept for a door.
     crowded: Vec<Host>,
     /// The machines whose announcements never end.
@@ -111,6 +113,15 @@ impl World {
         self.doors.crowded.push(host);
     }
 
+    #[cfg(test)]
+    pub(crate) fn remove_routes_to(&mut self, player: usize) {
+        self.doors.unroutable = Some(player);
+    }
+
+    fn lacks_route(&self, image: &[u8]) -> bool {
+        self.doors.unroutable.is_some_and(|it| it == self.flows[unpack::<FlowId>(image)].player)
+    }
+
     /// Whether a batch of so many sockets, and the rest of its door, have room.
     fn makes_room(&mut self, host: Host, key: (DoorId, NodeId), kept: usize, count: usize) -> bool {
         let Some(door) = self.doors.open.get_mut(&key) else { return true };
@@ -174,7 +185,10 @@ impl World {
                 if self.doors.full.contains(&host)
                     || !self.makes_room(host, key, kept, images.len()) =>
             {
-                Some(DoorEvent::Failed("the node is full".into()))
+                Some(DoorEvent::Failed(decant_core::api::door::NO_ROOM.into()))
+            }
+            Restore(ref images) if images.iter().any(|it| self.lacks_route(it)) => {
+                Some(DoorEvent::Failed("there is no route to a client".into()))
             }
             Open => {
                 let door = Door {
@@ -249,7 +263,7 @@ impl World {
         key: (DoorId, NodeId),
         action: DoorAction,
     ) -> Result<Option<DoorEvent>, Violation> {
-        let live = self.live_at(host, key.0);
+        let mut live = self.live_at(host, key.0);
         let (event, batch) = match action {
             DoorAction::Divert => {
                 return Ok(Some(DoorEvent::Diverted {
@@ -257,8 +271,12 @@ impl World {
                     players: live.len(),
                 }));
             }
-            DoorAction::Pick(_) => {
-                let batch = live[..self.rng.usize(..=2).min(live.len())].to_vec();
+            DoorAction::Pick(most) => {
+                // A real door puts the sockets that it takes back at the end of its queue.
+                if self.doors.unroutable.is_some() {
+                    self.rng.shuffle(&mut live);
+                }
+                let batch = live[..self.rng.usize(..=2).min(most).min(live.len())].to_vec();
                 for &id in &batch {
                     self.socket(id).stage = Stage::Held;
                     self.post(host, Event::Client(id, ClientEvent::Picked));
