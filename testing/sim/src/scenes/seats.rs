@@ -322,3 +322,22 @@ fn the_answer_to_a_move_names_the_new_nodes_seat() {
         Ok(())
     });
 }
+
+/// An actor counts its other sessions at each attach, and remembers no order.
+#[test]
+#[should_panic(expected = "its client on")]
+fn known_issue_the_first_players_of_a_crowded_actor_follow_it() {
+    let few_seats = |plan: &mut Plan| {
+        without_doors(plan);
+        plan.seats = [3; 2];
+    };
+    tell_balanced(few_seats, |world| {
+        let first = (0..3).map(|_| Ok((0, world.sit(0)?))).collect::<Result<Table, _>>()?;
+        world.run_for(SECOND)?;
+        (0..10).try_for_each(|_| world.sit(0).map(drop))?;
+        let elsewhere = (world.owner(0)? + 1) % 5;
+        world.place(0, elsewhere)?;
+        world.run_for(25 * SECOND)?;
+        world.expect_together(&first)
+    });
+}

@@ -164,3 +164,25 @@ fn a_client_that_its_door_leaves_behind_is_named_even_if_it_is_frozen() {
         );
     }
 }
+
+/// The end of the connection cancels its silence, and the notice then waits for a handover that may be under way.
+#[test]
+#[should_panic(expected = "has heard nothing")]
+fn known_issue_an_actor_hears_in_time_of_a_client_that_falls_silent_when_it_is_asked_to_hand_over()
+{
+    let mut it = Cramped::with(Config::default(), false, false);
+    it.resume(1);
+    it.answer_attach(0);
+    let connection = it.gateway.connections.get_mut(&Cramped::ID).unwrap();
+    connection.watch_presence(&mut it.cx, Cramped::ID, Channel(1), &mut it.gateway.shared);
+    it.gateway.ask(&mut it.cx, Cramped::ID, None);
+    it.wait(3);
+    it.handle(ClientEvent::Closed);
+    it.wait(2);
+    let has_heard = std::iter::from_fn(|| it.cx.poll_action()).any(|action| {
+        let Action::Send { message, .. } = action else { return false };
+        let Traffic::ToActor(envelope) = message.0 else { return false };
+        matches!(envelope.mail, Mail::Session(.., SessionMail::Away(_) | SessionMail::MayBeAway(_)))
+    });
+    assert!(has_heard, "after 5 s of silence its actor has heard nothing");
+}

@@ -478,38 +478,58 @@ fn a_watcher_is_asked_to_confirm_all_through_its_window() {
     assert!(asks.windows(6).all(|it| it.contains(&true)), "9 KB came without an ask: {asks:?}");
 }
 
-#[test]
-fn plain_spectators_that_hardly_read_are_written_few_views_and_are_not_closed() {
-    let (mut it, channel) = (Cramped::with(Config::default(), false, false), Channel(1));
-    let spectators = (2..302).map(ConnectionId);
-    for id in spectators.clone() {
-        let connection =
-            Connection::new(&mut it.cx, Grant::unrestricted(format!("{id:?}")), None, 0);
+impl Cramped {
+    /// Adds a plain spectator, whose view changes 20 times. Returns how many of those it is written.
+    fn add_spectator(&mut self, id: ConnectionId, view_bytes: usize) -> usize {
+        let grant = Grant::unrestricted(format!("{id:?}"));
+        let (connection, channel) = (Connection::new(&mut self.cx, grant, None, 0), Channel(1));
         let session = connection.session.with_channel(channel);
-        it.gateway.open(&mut it.cx, id, connection, false);
+        self.gateway.open(&mut self.cx, id, connection, false);
         let actor = "room/1".parse().unwrap();
         let join =
             ClientFrame::Join { channel, actor, subscribe: false, repeat: None, stamp: None };
         for frame in [join, ClientFrame::Watch { channel, version: 0 }] {
-            it.gateway.handle(&mut it.cx, id, ClientEvent::Frame(frame));
+            self.gateway.handle(&mut self.cx, id, ClientEvent::Frame(frame));
         }
         let changes = (0..20).map(|base| {
-            let (base, version, body) = (Version(base), Version(base + 1), vec![0; 40_000].into());
+            let (base, version, body) =
+                (Version(base), Version(base + 1), vec![0; view_bytes].into());
             News::View(ViewNews::Change { base, version, is_whole: true, body })
         });
         for news in [News::Ack].into_iter().chain(changes) {
             let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
-            it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+            self.gateway.handle_dispatch(&mut self.cx, Dispatch { to: vec![receipt], news });
         }
-        let views = it.frames().into_iter().filter(|it| matches!(it, DoorFrame::View { .. }));
-        assert!(views.count() <= 2);
+        self.frames().into_iter().filter(|it| matches!(it, DoorFrame::View { .. })).count()
     }
-    let instant = it.cx.after(Duration::from_secs(6));
-    it.cx.begin_pass(Now { instant, ..it.cx.now });
-    for id in spectators {
-        let check = Check { outflow: crate::api::client::Outflow::Stuck, ..Check::default() };
-        it.gateway.handle(&mut it.cx, id, ClientEvent::Checked(check));
-        assert!(it.gateway.has(id));
+
+    fn find_stuck(&mut self, spectators: impl Iterator<Item = ConnectionId>) {
+        let instant = self.cx.after(Duration::from_secs(6));
+        self.cx.begin_pass(Now { instant, ..self.cx.now });
+        for id in spectators {
+            let check = Check { outflow: crate::api::client::Outflow::Stuck, ..Check::default() };
+            self.gateway.handle(&mut self.cx, id, ClientEvent::Checked(check));
+            assert!(self.gateway.has(id), "a spectator was closed");
+        }
+    }
+}
+
+#[test]
+fn plain_spectators_that_hardly_read_are_written_few_views_and_are_not_closed() {
+    let mut it = Cramped::with(Config::default(), false, false);
+    let spectators = (2..302).map(ConnectionId);
+    spectators.clone().for_each(|id| assert!(it.add_spectator(id, 40_000) <= 2));
+    it.find_stuck(spectators);
+}
+
+/// Their views fill half of the pool of downloads, and then the pool of output.
+#[test]
+#[should_panic(expected = "a spectator was closed")]
+fn known_issue_spectators_that_hardly_read_a_large_view_are_not_closed() {
+    let mut it = Cramped::with(Config::default(), false, false);
+    for last in 2..62 {
+        it.add_spectator(ConnectionId(last), 1_000_000);
+        it.find_stuck((2..=last).map(ConnectionId));
     }
 }
 
