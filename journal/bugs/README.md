@@ -223,6 +223,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A query mixed two builds' tags, and called itself complete](a-query-mixed-two-builds-tags.md)
 - [A query showed a real-time actor as it was before its last save](a-query-missed-a-fallback.md)
 - [A query took any number for a cursor, and dropped one of two equal names](a-query-took-bad-input.md)
+- [A reader was closed, and lost pushes, because its node stayed slow](a-slow-node-still-cost-pushes.md)
 - [A real-time actor was rewound for ever by an effect's result](a-slow-result-rewound-for-ever.md)
 - [A rebuilt or restored directory could be an old one](an-old-directory-passed-for-the-newest.md)
 - [A recovery fell to a node that was cut off](a-recovery-fell-to-a-node-that-was-cut-off.md)
@@ -511,6 +512,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [One player's timers filled a node, and its parked inputs stopped others](timers-filled-a-node.md)
 - [One silent name server still took the bucket away for good](a-silent-name-server-took-the-store.md)
 - [One slow actor used up the room for all letters](one-slow-actor-used-up-the-room-for-letters.md)
+- [One socket that its target couldn't restore held a drain up without end](one-socket-held-a-drain-up.md)
 - [One stall made the libraries slow to leave a node that died in the next 30 s](a-stall-slowed-the-next-failover.md)
 - [One stray member of etcd took the directory from all nodes](a-stray-member-took-the-directory.md)
 - [One untagged enum made each check read a whole large state](one-untagged-enum-slowed-every-check.md)
