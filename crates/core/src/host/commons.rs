@@ -6,6 +6,7 @@
 use super::Host;
 use super::actors::{Laggards, Pools, Retention};
 use super::rates::Players;
+use super::writes::SIZE_CLASSES;
 use crate::api::work::Lane;
 use crate::pool::Pool;
 
@@ -21,8 +22,9 @@ pub(crate) struct Commons {
 
 #[derive(Clone, Default)]
 pub(super) struct Shares {
-    /// The bytes that count for the budget of memory.
+    /// The bytes that count for the budget of memory, and those of them that are only promised.
     pub(super) memory: Share,
+    pub(super) promised: Share,
     /// The actors that wait for room in that budget, and the bytes of those that were let in for background work.
     pub(super) waiting: Share,
     pub(super) incoming: Share,
@@ -38,6 +40,10 @@ pub(super) struct Shares {
     pub(super) mail: Share,
     /// The deliveries that wait for their commits.
     pub(super) deliveries: Share,
+    /// For each [size class](super::writes::size_class), the bytes of the visits that are going to the log in pieces.
+    pub(super) writes: [Share; SIZE_CLASSES],
+    /// What was let into the log since a disk has been short of room.
+    pub(super) overdrawn: Share,
     /// For each lane, the nanoseconds of work that its workers have been given.
     pub(super) lanes: [Share; Lane::ALL.len()],
 }
@@ -56,6 +62,15 @@ impl Share {
     pub(super) fn tell(&mut self, own: u64) {
         self.all.draw(&mut self.own, own as usize);
         self.users.draw(&mut self.own_users, usize::from(own > 0));
+    }
+
+    pub(super) fn own(&self) -> u64 {
+        self.own as u64
+    }
+
+    /// What all hosts use.
+    pub(super) fn total(&self) -> u64 {
+        self.all.drawn() as u64
     }
 
     /// What the other hosts use.

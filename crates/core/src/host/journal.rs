@@ -71,7 +71,7 @@ impl Journal {
         self.is_awaited.get() || !self.held_reports.is_empty()
     }
 
-    fn awaits(&self, is_so: bool) -> bool {
+    pub(super) fn awaits(&self, is_so: bool) -> bool {
         self.is_awaited.update(|it| it || !is_so);
         is_so
     }

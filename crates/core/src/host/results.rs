@@ -42,8 +42,6 @@ pub(super) struct Results {
     lines: BTreeMap<Sort, VecDeque<ActorId>>,
     /// The parts are never joined, since the log takes large entries more slowly than small ones.
     parts: BTreeMap<ActorId, VecDeque<Part>>,
-    /// What was let into the log since a disk has been short of room.
-    overdrawn_bytes: usize,
 }
 
 impl Results {
@@ -116,6 +114,10 @@ impl Host {
     }
 
     pub(super) fn advance_results(&mut self, cx: &mut Context, log: &mut Journal) {
+        let overdrawn = &mut self.actors.shares.overdrawn;
+        if overdrawn.own() > 0 && !log.lacks_disk_room() {
+            overdrawn.tell(0);
+        }
         while let Some(sort) = Vec::from_iter(self.results.lines.keys().copied())
             .into_iter()
             .find(|sort| self.reserve(cx, log, *sort, self.results.first_bytes(*sort)))
@@ -135,21 +137,25 @@ impl Host {
 
     /// Takes room for so many bytes, if there is some. A disk that is short still has its reserve. A little
     /// of that goes to the turns that had begun, since an actor whose result waits can't move.
+    ///
+    /// The allowances are the node's, however many hosts it has.
     fn reserve(&mut self, cx: &Context, log: &Journal, sort: Sort, bytes: usize) -> bool {
         let most = cx.config.burst_bytes();
-        if !log.is_within(most) || self.writes.bytes_like(bytes) >= most / 2 {
+        if !log.is_within(most) || !self.may_begin_write(cx, log, bytes) {
             return false;
         }
         // The disk and each link copy a batch in one piece, so a large one takes many times its size.
         if sort.may_wait_for_the_store && !log.has_room_for_large_visits() {
             return false;
         }
-        let overdrawn = &mut self.results.overdrawn_bytes;
+        let overdrawn = &mut self.actors.shares.overdrawn;
         match log.lacks_disk_room() {
-            false => *overdrawn = 0,
+            false => {}
             true if log.has_exhausted_a_disk() => return false,
             true if !sort.may_wait_for_the_store => {}
-            true if *overdrawn < most / 2 => *overdrawn += bytes,
+            true if overdrawn.total() < most as u64 / 2 => {
+                overdrawn.tell(overdrawn.own() + bytes as u64)
+            }
             true => return false,
         }
         true

@@ -16,7 +16,7 @@ use crate::api::tuning::turns::LARGE_BYTES;
 use crate::api::work::JobId;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::log::{Payload, Piece, Pieces};
+use crate::log::{ChunkNumber, Payload, Piece, Pieces};
 use crate::object_layout::Image;
 use crate::time::Instant;
 
@@ -44,23 +44,18 @@ pub(super) struct Writes {
     /// The entries of [fallbacks](super::fallbacks) that wait for room, each with the visit that it is for.
     pub(super) fallbacks: VecDeque<(JobId, Bytes)>,
     queue: VecDeque<Write>,
+    /// For each size class, the chunk until whose commit the other hosts go first.
+    yields_until: [ChunkNumber; SIZE_CLASSES],
 }
+
+pub(super) const SIZE_CLASSES: usize = 17;
 
 /// Entries that are one piece have the class 0. Others share theirs only with those of a like size.
 pub(super) fn size_class(bytes: usize) -> u32 {
-    if bytes <= PIECE_BYTES { 0 } else { bytes.ilog(4) }
+    if bytes <= PIECE_BYTES { 0 } else { bytes.ilog(4).min(SIZE_CLASSES as u32 - 1) }
 }
 
 impl Writes {
-    /// The size of the visits under way that have the same class as one of `bytes`.
-    pub(super) fn bytes_like(&self, bytes: usize) -> usize {
-        if bytes <= PIECE_BYTES {
-            return 0;
-        }
-        let visits = self.queue.iter().filter(|it| matches!(it.then, Then::Report(_)));
-        visits.map(|it| it.bytes.len()).filter(|it| size_class(*it) == size_class(bytes)).sum()
-    }
-
     pub(super) fn any_in(&self, range: Range) -> bool {
         self.queue.iter().any(|write| range.contains(write.pieces.actor))
     }
@@ -86,6 +81,26 @@ impl Writes {
 }
 
 impl Host {
+    /// Whether the node's visits of a like size that are under way leave room for one of `bytes`.
+    pub(super) fn may_begin_write(&self, cx: &Context, log: &Journal, bytes: usize) -> bool {
+        let class = size_class(bytes) as usize;
+        class == 0
+            || (log.awaits(!self.is_class_full(cx, class))
+                && log.has_committed(self.writes.yields_until[class]))
+    }
+
+    fn is_class_full(&self, cx: &Context, class: usize) -> bool {
+        self.actors.shares.writes[class].total() >= cx.config.burst_bytes() as u64 / 2
+    }
+
+    /// Must follow each change of the payloads under way.
+    pub(super) fn tell_of_writes(&mut self) {
+        let mut bytes = [0; SIZE_CLASSES];
+        let visits = self.writes.queue.iter().filter(|it| matches!(it.then, Then::Report(_)));
+        visits.for_each(|it| bytes[size_class(it.bytes.len()) as usize] += it.bytes.len() as u64);
+        self.actors.shares.writes.iter_mut().zip(bytes).for_each(|(share, it)| share.tell(it));
+    }
+
     pub(super) fn write_entries(
         &mut self,
         cx: &mut Context,
@@ -146,10 +161,11 @@ impl Host {
         }
         let pieces = Pieces::new(id, payload, bytes.clone().into());
         let write = Write { began: cx.now.instant, payload, bytes, pieces, then };
-        match write.bytes.len() > PIECE_BYTES {
-            true => self.writes.queue.push_back(write),
-            false => self.write_piece(cx, log, write),
+        if write.bytes.len() <= PIECE_BYTES {
+            return self.write_piece(cx, log, write);
         }
+        self.writes.queue.push_back(write);
+        self.tell_of_writes();
     }
 
     pub(super) fn advance_writes(&mut self, cx: &mut Context, log: &mut Journal) {
@@ -171,6 +187,13 @@ impl Host {
             return self.writes.queue.push_back(write);
         }
         let Write { payload, bytes, pieces: Pieces { actor: id, .. }, then, .. } = write;
+        if let class @ 1.. = size_class(bytes.len()) as usize {
+            // This host is the first to see the room that it leaves, and would keep it from the others for good.
+            if cx.config.tuning.hosts.count > 1 && self.is_class_full(cx, class) {
+                self.writes.yields_until[class] = log.next_batch();
+            }
+            self.tell_of_writes();
+        }
         if payload == Payload::Entries {
             self.add_entries(log, id, &bytes).append_whole(bytes.clone());
         }

@@ -243,3 +243,27 @@ fn actors_that_wait_for_room_do_not_keep_each_other_out() {
         Ok(())
     });
 }
+
+/// The images are slow to come, so the process stays as it is.
+#[test]
+fn a_measure_of_the_process_hands_out_no_room_that_is_promised() {
+    const FREE: u64 = BUDGET / 2;
+    tell_with(small_budget, |world| {
+        world.grow_at_home(ordinary(0..ACTORS), |_, _| Deed::Nothing)?;
+        let player = world.sit(0)?.player;
+        world.run_for(45 * SECOND)?;
+        let resident = world.plan.config.memory_bytes / 8 * 7 - 3 * FREE;
+        world.post(HOME, Event::Resident(resident));
+        world.objects.gets_take = 2 * SECOND;
+        let seats = ordinary(0..ACTORS).map(|actor| world.try_to_sit(player, actor));
+        let seats = seats.collect::<Result<Vec<_>, _>>()?;
+        for _ in 0..10 {
+            world.run_for(SECOND / 10)?;
+            world.post(HOME, Event::Resident(resident));
+        }
+        let used = world.status(HOME)?.memory.used_bytes;
+        ensure!((FREE..FREE + 2 * u64::from(BYTES)).contains(&used), Contract, "{used} bytes");
+        world.post(HOME, Event::Resident(resident));
+        seats.into_iter().try_for_each(|seat| world.stand_up(seat))
+    });
+}

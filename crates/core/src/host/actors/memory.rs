@@ -9,6 +9,8 @@ use crate::ids::ActorId;
 pub(in crate::host) struct Ledger {
     /// The weight of all slots.
     pub(in crate::host) bytes: u64,
+    /// The part of that which is only promised: those actors have had no visit, so the process doesn't show them yet.
+    pub(in crate::host) promised_bytes: u64,
     /// The stored size of the actors that were woken for background work, and have yet to do it.
     pub(in crate::host) incoming_bytes: u64,
     /// How many new actors wait for room.
@@ -19,6 +21,7 @@ pub(in crate::host) struct Ledger {
 #[derive(Default)]
 pub(in crate::host) struct Charge {
     weight: u64,
+    promised: u64,
     /// The size of the image that is being fetched.
     reserved: u64,
     incoming: u64,
@@ -50,11 +53,15 @@ impl Ledger {
     pub(super) fn count(&mut self, slot: &mut Slot) {
         let weight = slot.weight();
         self.bytes = self.bytes + weight - std::mem::replace(&mut slot.charge.weight, weight);
+        let promised = if slot.address.is_none() { weight } else { 0 };
+        self.promised_bytes =
+            self.promised_bytes + promised - std::mem::replace(&mut slot.charge.promised, promised);
     }
 
     pub(super) fn close(&mut self, slot: &mut Slot) {
-        let Charge { weight, incoming, .. } = std::mem::take(&mut slot.charge);
+        let Charge { weight, promised, incoming, .. } = std::mem::take(&mut slot.charge);
         self.bytes -= weight;
+        self.promised_bytes -= promised;
         self.incoming_bytes -= incoming;
     }
 }

@@ -30,6 +30,8 @@ pub(super) struct Admission {
     turn: usize,
     /// The budget, as the last measure of the process has corrected it.
     measured_bytes: Option<u64>,
+    /// What was in use and not only promised, when that measure came.
+    settled_bytes: Option<u64>,
     /// What has been fetched for new work beyond its pace, and when that was last worked off.
     ahead_of_pace: (u64, Instant),
     /// How often that pace is halved, since the node's other work has waited longer than usual.
@@ -55,10 +57,23 @@ impl Storage {
         self.own_bytes(actors) + actors.shares.memory.elsewhere()
     }
 
+    /// The same without what is only promised.
+    fn settled_bytes(&self, actors: &Actors) -> u64 {
+        let promised = actors.memory.promised_bytes + actors.shares.promised.elsewhere();
+        self.used_bytes(actors).saturating_sub(promised)
+    }
+
+    /// Whether the room that was promised to the images under way is gone, since those before them have taken more
+    /// than their saved sizes let expect.
+    pub(super) fn is_overbooked(&self, cx: &Context, actors: &Actors) -> bool {
+        self.settled_bytes(actors) >= self.budget_bytes(cx)
+    }
+
     pub(in crate::host) fn tell_of_shares(&self, actors: &mut Actors) {
         let in_line = self.admission.lines.iter().map(VecDeque::len).sum::<usize>();
         let (bytes, Actors { shares, memory, .. }) = (self.own_bytes(actors), actors);
         shares.memory.tell(bytes);
+        shares.promised.tell(memory.promised_bytes);
         shares.waiting.tell((in_line + memory.unborn) as u64);
         shares.incoming.tell(memory.incoming_bytes);
         shares.idle.tell(self.crowding.bytes);
@@ -67,10 +82,15 @@ impl Storage {
 
     /// Corrects the budget by what the process really takes. A game's structs may be far larger or smaller than
     /// their saved bytes, and connections take memory too.
+    ///
+    /// What is free is added only to the actors that the measure surely shows. Room that is promised, or that was
+    /// taken while the measure was on its way, would else be handed out again.
     pub(in crate::host) fn note_resident(&mut self, cx: &Context, actors: &Actors, resident: u64) {
         let allowed = cx.config.memory_bytes - cx.config.memory_bytes / SPARE_PARTS;
         let [allowed, resident] = [allowed, resident].map(|it| it / BYTES_PER_SAVED_BYTE);
-        let fitting = (self.used_bytes(actors) + allowed).saturating_sub(resident);
+        let settled = self.settled_bytes(actors);
+        let shown = settled.min(self.admission.settled_bytes.replace(settled).unwrap_or(settled));
+        let fitting = (shown + allowed).saturating_sub(resident);
         let usual = cx.config.budget_bytes;
         let least = usual / cx.config.tuning.memory.parts_of_least_budget;
         let budget = fitting.clamp(least, usual.saturating_add(usual / 2));
@@ -233,6 +253,8 @@ impl Storage {
             } else {
                 let bytes = actors.reserve(id, need.is_background());
                 self.admission.ahead_of_pace.0 += if is_paced { bytes } else { 0 };
+                // Another host may be letting its own line in at this moment.
+                self.tell_of_shares(actors);
             }
         }
         self.admission.lines[need as usize].pop_front();
