@@ -447,6 +447,7 @@ fn identity(id: NodeId, app: &App) -> Identity {
         cores: config().workers,
         hosts: config().tuning.hosts.count,
         canary_millionths: None,
+        room_for_sleepers: None,
         takes_doors: false,
         has_seats: app.has_seats,
         terms: (&config()).into(),

@@ -226,6 +226,7 @@ impl<'a> Importer<'a> {
             match &sent {
                 // The link is too slow for that order. It has had no effect on these lines, so another may.
                 Err(ClientError::Refused(Refusal::Expired)) if !is_in_doubt => given = None,
+                Err(ClientError::Refused(Refusal::NoRoom(_))) => break,
                 Err(why) if is_passing(why) && has_time => {}
                 _ => break,
             }

@@ -482,6 +482,7 @@ fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
         report: None,
         terms: super::Terms {
             is_group_full: false,
+            is_node_full: false,
             steady_time: WallTime(0),
             version: crate::version::Version::NEWEST,
             room_in_the_log: usize::MAX,

@@ -11,7 +11,7 @@ use super::front::Layout;
 use super::tuning::Tuning;
 use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
 use super::tuning::limits::{MAX_NAME_BYTES, MAX_RUNTIME_BYTES};
-use super::tuning::memory::BUDGET_PARTS;
+use super::tuning::memory::{BUDGET_PARTS, LASTING_PARTS, PLANNED_PARTS};
 use crate::api::tuning::log::{PIECE_BYTES, UNCOMMITTED_BYTES};
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
 use crate::version::Versions;
@@ -35,6 +35,9 @@ pub struct Identity {
     pub client_url: String,
     /// The most actors that it takes from others.
     pub max_actors: u64,
+    /// [`Config::room_for_sleepers`]. A node of version 20 says nothing.
+    #[serde(default)]
+    pub room_for_sleepers: Option<u64>,
     /// The version of the game.
     pub game_version: u32,
     /// A move's target of another build loads every state, to see that it can.
@@ -197,6 +200,7 @@ impl Identity {
             cores: 2,
             hosts: 1,
             canary_millionths: None,
+            room_for_sleepers: None,
             takes_doors: false,
             has_seats: false,
             terms: Terms::default(),
@@ -336,6 +340,21 @@ impl Config {
     /// One of the [`BUDGET_PARTS`].
     pub(crate) fn budget_part(&self) -> u64 {
         self.budget_bytes.div_ceil(BUDGET_PARTS)
+    }
+
+    /// What awake actors may take however little is left of the budget.
+    pub fn least_budget_bytes(&self) -> u64 {
+        self.budget_bytes / self.tuning.memory.parts_of_least_budget
+    }
+
+    /// What sleepers' rows and tags may take.
+    pub(crate) fn max_lasting_bytes(&self) -> u64 {
+        self.budget_part().saturating_mul(LASTING_PARTS)
+    }
+
+    /// How much of that imports and drains may fill.
+    pub fn room_for_sleepers(&self) -> u64 {
+        self.budget_part().saturating_mul(PLANNED_PARTS)
     }
 
     /// The room for idle actors that were used only once.

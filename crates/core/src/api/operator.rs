@@ -156,7 +156,13 @@ pub struct MemoryStatus {
     pub waiting: u64,
     /// How many of those a client waits for.
     pub waiting_for_players: u64,
+    /// What sleepers' rows and all actors' tags take of `used_bytes`.
+    #[serde(default)]
+    pub sleeper_bytes: u64,
 }
+
+/// What to do about a lack of memory.
+pub(crate) const MORE_MEMORY: &str = "add a node, or give the nodes more memory";
 
 /// What a test needs to check a node's budget.
 #[derive(Debug, Clone, Default)]
@@ -165,7 +171,9 @@ pub struct MemoryAudit {
     pub counted_bytes: u64,
     /// What a look at each actor finds in its place.
     pub found_bytes: u64,
-    /// The actors whose images are being fetched, with what they count for.
+    /// The same as [`MemoryStatus::sleeper_bytes`].
+    pub sleeper_bytes: u64,
+    /// The actors whose images are being fetched, unless for their erasure, with what they count for.
     pub fetching: Vec<(crate::ids::ActorId, u64)>,
 }
 
@@ -174,6 +182,7 @@ impl MemoryAudit {
     pub fn and(mut self, other: Self) -> Self {
         self.counted_bytes += other.counted_bytes;
         self.found_bytes += other.found_bytes;
+        self.sleeper_bytes += other.sleeper_bytes;
         self.fetching.extend(other.fetching);
         self
     }

@@ -40,9 +40,24 @@ pub(crate) struct Catalog {
     more: BTreeMap<ActorId, Vec<Extent>>,
     sleeps: BTreeMap<ActorId, Wake>,
     /// Cloning shares this too.
-    tags: Map<u128, Bytes>,
+    tags: Tags,
     objects: Objects,
     classes: Classes,
+}
+
+/// The sleepers' tags, and their size.
+#[derive(Debug, Clone, Default)]
+struct Tags(Map<u128, Bytes>, u64);
+
+impl Tags {
+    fn set(&mut self, actor: ActorId, tags: Option<&Bytes>) {
+        self.1 -= self.0.get(&actor.0).map_or(0, |it| it.len() as u64);
+        self.1 += tags.map_or(0, |it| it.len() as u64);
+        match tags {
+            Some(tags) => _ = self.0.insert(actor.0, tags.clone()),
+            None => _ = self.0.remove(&actor.0),
+        }
+    }
 }
 
 /// The classes of the rows, each with how many rows have it.
@@ -102,9 +117,13 @@ impl Catalog {
         self.len
     }
 
-    /// What it counts for in the node's budget.
+    /// What its rows count for in the node's budget.
     pub(crate) fn weight(&self) -> u64 {
         self.len as u64 * ROW_BYTES.0 + self.sleeps.len() as u64 * ROW_BYTES.1
+    }
+
+    pub(crate) fn tag_bytes(&self) -> u64 {
+        self.tags.1
     }
 
     pub(crate) fn contains(&self, actor: ActorId) -> bool {
@@ -163,10 +182,7 @@ impl Catalog {
         let object = if wake == Wake::Now { number | AWAKE } else { number };
         let object = object | place.lives.get().map_or(0, |&it| if it { LIVES } else { HAS_ENDED });
         let label = place.label.get().filter(|_| wake != Wake::Now);
-        match label.filter(|it| !it.tags.is_empty()) {
-            Some(label) => _ = self.tags.insert(actor.0, label.tags.clone()),
-            None => _ = self.tags.remove(&actor.0),
-        }
+        self.tags.set(actor, label.map(|it| &it.tags).filter(|it| !it.is_empty()));
         let class = place.label.get().map(|it| it.class).unwrap_or_default();
         let class = match wake {
             Wake::Now => RowClass::Awake(class.without_rules()),
@@ -185,7 +201,7 @@ impl Catalog {
             self.classes.subtract(row);
             row.class =
                 self.classes.add(RowClass::Awake(self.classes.of(row).any().without_rules()));
-            self.tags.remove(&actor.0);
+            self.tags.set(actor, None);
         }
     }
 
@@ -214,7 +230,7 @@ impl Catalog {
             for row in rows.drain(span(rows, range)) {
                 self.objects.subtract(self.objects.extent(&row));
                 self.classes.subtract(&row);
-                self.tags.remove(&{ row.actor }.0);
+                self.tags.set(row.actor, None);
                 self.len -= 1;
             }
             rows.shrink_to(rows.len() + ROWS_PER_GROWTH);
@@ -251,7 +267,7 @@ impl Catalog {
         // The label was read or made under a version that has it.
         let label =
             Some(self.classes.of(row).any()).filter(|it| *it != Class::default()).map(|class| {
-                let tags = self.tags.get(&actor.0).cloned().unwrap_or_default();
+                let tags = self.tags.0.get(&actor.0).cloned().unwrap_or_default();
                 Since::new(Version::NEWEST, Label { class, tags })
             });
         let lives = match row.object & (LIVES | HAS_ENDED) {
@@ -364,6 +380,8 @@ mod tests {
         let used: u64 = map.values().flat_map(Place::extents).map(|it| u64::from(it.len)).sum();
         assert_eq!(catalog.objects().map(|(_, bytes)| bytes).sum::<u64>(), used);
         assert_eq!(catalog.len(), map.len());
+        let tags = map.values().flat_map(|it| it.label.get()).map(|it| it.tags.len() as u64);
+        assert_eq!(catalog.tag_bytes(), tags.sum::<u64>());
         assert!(catalog.within(Range::ALL).eq(map));
     }
 

@@ -25,6 +25,9 @@ pub(super) struct Shares {
     /// The bytes that count for the budget of memory, and those of them that are only promised.
     pub(super) memory: Share,
     pub(super) promised: Share,
+    /// Those of them that are [lasting](crate::load::Lasting).
+    pub(super) rows: Share,
+    pub(super) tags: Share,
     /// The actors that wait for room in that budget, and the bytes of those that were let in for background work.
     pub(super) waiting: Share,
     pub(super) incoming: Share,

@@ -1,6 +1,6 @@
 //! What a host reports about its shards and actors, and what its handoffs may ask.
 
-use super::actors::{Obstacle, Slot};
+use super::actors::{Need, Obstacle, Slot};
 use super::shard::Gate;
 use super::shard::Shard;
 use super::{Host, HostReport, Journal, Measure, Patients, Summary, Survey};
@@ -28,6 +28,7 @@ impl Host {
             awake: self.awake_count(),
             actors: self.actor_count(),
             tombstones: tombstones + self.actors.agenda.sleeping_tombstones(Range::ALL),
+            lasting: self.storage.own_lasting(),
             expects_turns: self.scheduler.expects_results(),
             awaits_news: log.is_awaited() || !cx.clock.is_set(),
             runs_effects: self.effects.hold_up_a_drain(),
@@ -183,11 +184,13 @@ impl Host {
     pub(crate) fn audit_memory(&self) -> MemoryAudit {
         let counted_bytes = self.storage.own_bytes(&self.actors);
         let fetching = self.actors.blocked_by(Obstacle::Fetching);
-        let size = |id| Some((id, self.actors.get(id).filter(|it| it.has_reserved())?.weight()));
+        let is_planned = |it: &&Slot| it.has_reserved() && it.need() != Need::Erasure;
+        let size = |id| Some((id, self.actors.get(id).filter(is_planned)?.weight()));
         MemoryAudit {
             counted_bytes,
             found_bytes: (counted_bytes + self.actors.weigh_all())
                 .saturating_sub(self.actors.memory.bytes),
+            sleeper_bytes: self.storage.own_lasting().bytes(),
             fetching: fetching.filter_map(size).collect(),
         }
     }

@@ -12,7 +12,7 @@ use crate::api::tuning::usage::HOTTEST;
 use crate::checkpoints::{Cut, Unstored};
 use crate::cluster::records::ShardRecord;
 use crate::ids::{ActorId, Life, MoveId, NodeId, Range};
-use crate::load::Load;
+use crate::load::{Lasting, Load};
 use crate::log::ChunkNumber;
 use crate::object_layout::{Extent, Item, ObjectId};
 use crate::peer::handoff::Objection;
@@ -97,6 +97,7 @@ pub(crate) struct Summary {
     pub(crate) awake: u64,
     pub(crate) actors: u64,
     pub(crate) tombstones: u64,
+    pub(crate) lasting: Lasting,
     /// Whether more turns will be logged within a moment.
     pub(crate) expects_turns: bool,
     /// Whether something waits for a commit, or a change of the log or of the node's conditions, and can't until the next tick.
@@ -115,6 +116,7 @@ impl Summary {
             awake: self.awake + other.awake,
             actors: self.actors + other.actors,
             tombstones: self.tombstones + other.tombstones,
+            lasting: self.lasting + other.lasting,
             expects_turns: self.expects_turns || other.expects_turns,
             awaits_news: self.awaits_news || other.awaits_news,
             runs_effects: self.runs_effects || other.runs_effects,

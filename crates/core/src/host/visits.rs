@@ -102,6 +102,8 @@ impl Host {
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger(cx);
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config);
+        let is_node_full = self.actors.get(id).is_some_and(|it| it.lives() != Some(true))
+            && !self.storage.lasting(&self.actors).has_room_for_rows(&cx.config);
         let sweeps_slept = self.actors.take_sweeps_slept(id);
         let report = self.actors.spare.report();
         let slot = self.actors.enter(id, State::Visited);
@@ -129,6 +131,7 @@ impl Host {
                 version: cx.view.version(),
                 was_taken_back: slot.was_taken_back,
                 is_group_full: group.is_some_and(GroupSize::is_full),
+                is_node_full,
                 room_for_letters,
                 room_to_linger,
                 room_in_the_log: cx.config.burst_bytes().min(LARGE_BYTES) / 2,

@@ -146,7 +146,13 @@ impl Hosts {
         if offer.needs_store && cx.store.silent_for(cx.now.instant) > STORE_LAG {
             return Some(Objection::no_store());
         }
-        let is_full = offer.load.bytes > 0 && load.bytes > capacity.bytes;
+        // A shard that has to move may do without its tags.
+        let lasting = self.summary().lasting;
+        let is_full = (offer.load.bytes > 0 && load.bytes > capacity.bytes)
+            || match offer.purpose {
+                Purpose::Balance(_) => !lasting.has_room_for_tags(&cx.config),
+                _ => !lasting.has_room_for_rows(&cx.config),
+            };
         (is_full && !offer.is_recovery()).then_some(Objection::Full)
     }
 

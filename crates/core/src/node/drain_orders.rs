@@ -36,7 +36,7 @@ impl Node {
             }
             let cx = &mut self.cx;
             let is_view_newer = order.refresh.is_some_and(|it| cx.view.is_refreshed(it));
-            let refusal = Drain::refusal(cx, self.hosts.summary().awake);
+            let refusal = Drain::refusal(cx, self.hosts.summary());
             let reply = match refusal.filter(|_| !cx.is_cordoned()) {
                 None => Ok(Reply::Done),
                 Some(Refusal::DirectoryUnreachable) => {
@@ -60,7 +60,7 @@ impl Node {
     /// Answers the orders that wait for a newer view, which would else begin a drain after its cancel.
     pub(super) fn cancel_drain_orders(&mut self) {
         for Order { ticket, .. } in std::mem::take(&mut self.drain_orders.unanswered) {
-            let refusal = Drain::refusal(&self.cx, self.hosts.summary().awake);
+            let refusal = Drain::refusal(&self.cx, self.hosts.summary());
             self.cx.act(Action::Reply(ticket, refusal.map_or(Ok(Reply::Done), Err)));
         }
     }

@@ -86,6 +86,15 @@ impl Place {
         self.lives.get().copied().or(self.wake.implies_life())
     }
 
+    pub(crate) fn has_tags(&self) -> bool {
+        self.label.get().is_some_and(|it| !it.tags.is_empty())
+    }
+
+    /// Leaves the label of a kind that had no tags, so that a build with tags derives them again.
+    pub(crate) fn drop_tags(&mut self) {
+        self.label = Label::of_awake(self.label.get());
+    }
+
     pub(crate) fn extents(&self) -> impl Iterator<Item = Extent> {
         std::iter::once(self.first).chain(self.more.iter().copied())
     }

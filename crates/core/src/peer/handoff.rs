@@ -80,7 +80,7 @@ pub(crate) enum Purpose {
 pub(crate) enum Objection {
     #[error("the target is busy")]
     Busy,
-    #[error("the target is at its max_actors or its max_state_bytes")]
+    #[error("the target is at its max_actors or its max_state_bytes, or full of sleepers")]
     Full,
     #[error("the target can't run {0}")]
     Unfit(String),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::headway::{Headway, Reading};
-use super::takes_in_a_drain;
+use super::{room, takes_in_a_drain};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
 use crate::api::tuning::drains::WRITERS_LAG;
@@ -17,12 +17,12 @@ use crate::api::tuning::operator::SUBJECTS_NAMED;
 use crate::api::tuning::placement::LONGEST_IN_VAIN;
 use crate::api::warning::Warning;
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
-use crate::cluster::shares;
 use crate::cluster::view::{Holding, Member};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::health;
+use crate::host::Summary;
 use crate::load::{Cargo, Deadline};
 use crate::time::{Instant, TrueSince};
 
@@ -365,7 +365,9 @@ impl Drain {
     ) -> Option<DrainStatus> {
         let run = self.run.as_ref()?;
         let needed = if self.is_granted() { 1 } else { cx.config.replicas };
-        let refusal = Self::refusal_unless(cx, remains.awake, needed, !self.is_granted());
+        // A target says so itself if it is full of sleepers.
+        let left = Summary { awake: remains.awake, ..Summary::default() };
+        let refusal = Self::refusal_unless(cx, left, needed, !self.is_granted());
         let blocked = refusal.map(|refusal| refusal.to_string()).or(blocked);
         Some(DrainStatus {
             safe: run.safe_at.is_some() && is_empty(cx, remains),
@@ -386,15 +388,15 @@ impl Drain {
         })
     }
 
-    /// Why a node with this many actors awake can't be drained now.
-    pub(crate) fn refusal(cx: &Context, actors: u64) -> Option<Refusal> {
+    /// Why a node with these actors can't be drained now.
+    pub(crate) fn refusal(cx: &Context, actors: Summary) -> Option<Refusal> {
         Self::refusal_unless(cx, actors, cx.config.replicas, true)
     }
 
     /// The same, if only so many other nodes are `needed`. Unless it `is_ordered`, the node empties itself.
     pub(crate) fn refusal_unless(
         cx: &Context,
-        actors: u64,
+        Summary { awake, lasting, .. }: Summary,
         needed: usize,
         is_ordered: bool,
     ) -> Option<Refusal> {
@@ -421,31 +423,11 @@ impl Drain {
             return Some(Refusal::NoRoom("it is needed to recover a dead node; try again".into()));
         }
         let takes = takes_in_a_drain(&cx.me, is_ordered);
-        let targets: Vec<_> = cx.view.active().filter(|it| takes(it.identity())).collect();
         // Actors that sleep need a node that can read them, too.
-        if targets.is_empty() && cx.view.holding(cx.me.id).owned > 0 {
+        if !cx.view.active().any(|it| takes(it.identity())) && cx.view.holding(cx.me.id).owned > 0 {
             return Some(Refusal::NoRoom(why_nobody_takes(cx)));
         }
-        let my_share = cx.view.holding(cx.me.id).share;
-        if actors == 0 || my_share <= 0.0 || cx.view.pools.of_node(cx.me.id).is_some() {
-            return None;
-        }
-        // Ids are hashes, so the other shares are about as full as this one. A pool's actors are in no share.
-        let density = actors as f64 / my_share.max(shares::move_unit(&cx.view));
-        let count = |node| cx.view.holding(node).share * density;
-        let room: f64 = targets
-            .iter()
-            .map(|it| (it.identity().max_actors as f64 - count(it.id())).max(0.0))
-            .sum();
-        let others =
-            cx.view.members().filter(|it| it.standing != Standing::Active && it.id() != cx.me.id);
-        let to_move = actors as f64 + others.map(|it| count(it.id())).sum::<f64>();
-        let lack = || {
-            format!(
-                "about {to_move:.0} actors must move, and there is room for {room:.0}; add a node or raise max_actors"
-            )
-        };
-        (room < to_move).then(|| Refusal::NoRoom(lack()))
+        room::lack(cx, (awake, lasting.to_hand_over(&cx.config)), &takes).map(Refusal::NoRoom)
     }
 }
 

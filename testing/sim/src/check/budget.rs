@@ -5,8 +5,14 @@ use decant_core::api::operator::MemoryAudit;
 use super::{Verdict, ensure};
 
 /// Compares a node before and after one pass. Turns and moves may take it beyond its budget, but no fetch may begin then.
-pub(crate) fn check_budget(budget: u64, before: &MemoryAudit, after: &MemoryAudit) -> Verdict {
-    let MemoryAudit { counted_bytes, found_bytes, fetching } = after;
+/// The budget is never under the `least` that awake actors get beside the sleepers.
+pub(crate) fn check_budget(
+    (budget, least): (u64, u64),
+    before: &MemoryAudit,
+    after: &MemoryAudit,
+) -> Verdict {
+    let MemoryAudit { counted_bytes, found_bytes, sleeper_bytes, fetching } = after;
+    let budget = budget.max(least + before.sleeper_bytes.max(*sleeper_bytes));
     ensure!(
         counted_bytes == found_bytes,
         Contract,

@@ -120,7 +120,11 @@ impl World {
         letters.extend(lent.take_if(|it| it.is_recalled()).map(FromHost::Itself));
         let has_letters = !letters.is_empty();
         if let Some(before) = before {
-            check_budget(process.budget_bytes, &before, &process.audit_memory())?;
+            check_budget(
+                (process.budget_bytes, self.plan.config.least_budget_bytes()),
+                &before,
+                &process.audit_memory(),
+            )?;
         }
         self.wake_host_by(host, number, due.saturating_add_signed(-uptime).max(time + 50));
         has_letters.then(|| self.wake_by(host, time + lag));

@@ -206,6 +206,7 @@ impl World {
             cores: self.plan.config.workers,
             hosts: config.tuning.hosts.count,
             canary_millionths: self.machines[host].canary_millionths,
+            room_for_sleepers: Some(config.room_for_sleepers()),
             takes_doors: !self.plan.config.doors.doors.is_empty(),
             has_seats: seats > 0,
             terms: (&config).into(),
@@ -338,7 +339,7 @@ impl World {
         let usual = self.plan.config.budget_bytes;
         let is_short = self.plan.is_short_of_memory && self.storming;
         if is_short != (process.budget_bytes < usual) {
-            let least = usual / self.plan.config.tuning.memory.parts_of_least_budget;
+            let least = self.plan.config.least_budget_bytes();
             process.budget_bytes = if is_short { least } else { usual + usual / 2 };
             process.node.handle(now, Event::Resident(if is_short { u64::MAX } else { 0 }));
         }
@@ -382,7 +383,11 @@ impl World {
         let before = is_audited.then(|| process.audit_memory());
         process.node.advance(now, &mut || turns.checked_sub(1).map(|left| turns = left).is_some());
         if let Some(before) = before {
-            check_budget(process.budget_bytes, &before, &process.audit_memory())?;
+            check_budget(
+                (process.budget_bytes, self.plan.config.least_budget_bytes()),
+                &before,
+                &process.audit_memory(),
+            )?;
         }
         let actions = Vec::from_iter(std::iter::from_fn(|| process.node.poll_action()));
         let deadline = process.node.deadline().0.saturating_add_signed(-process.uptime);

@@ -20,6 +20,9 @@ pub(super) fn check(cluster: &ClusterStatus, nodes: &[Examined], findings: &mut 
         check_room(nodes, "connections", "limits.connections", connections, findings);
         let actors = |it: &Examined| (it.status.actors, it.member.identity.max_actors);
         check_room(nodes, "actors", "max_actors", actors, findings);
+        let room = |it: &Examined| it.member.identity.room_for_sleepers.unwrap_or(u64::MAX);
+        let sleepers = |it: &Examined| (it.status.memory.sleeper_bytes, room(it));
+        check_room(nodes, "sleepers", "memory_bytes", sleepers, findings);
     }
 }
 

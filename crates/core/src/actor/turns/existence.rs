@@ -21,7 +21,7 @@ impl RuntimeState {
         match call {
             _ if self.started => Ok(Some(call)),
             Call::Join { .. } | Call::Message { .. } if may_create() => {
-                self.check_group(terms).map(|()| Some(call))
+                self.check_node(terms).and(self.check_group(terms)).map(|()| Some(call))
             }
             _ if may_create() => Ok(Some(call)),
             // A client needs a session to send the message that creates the actor.
@@ -42,6 +42,14 @@ impl RuntimeState {
             Call::Join { .. } | Call::Message { .. } => Err(no_such_actor()),
             _ => Ok(None),
         }
+    }
+
+    /// Fails if the node has no room for another row. An operator may need Decant's own actors to make some.
+    fn check_node(&self, terms: &Terms) -> Result<(), Failure> {
+        if !terms.is_node_full || self.address.kind().starts_with(Address::RESERVED) {
+            return Ok(());
+        }
+        Err(Failure::new(Code::Limited, "its node has no memory for another actor"))
     }
 
     /// Fails if the actor would be one member too many.

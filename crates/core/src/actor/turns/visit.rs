@@ -78,6 +78,8 @@ pub(crate) struct Terms {
     pub(crate) was_taken_back: bool,
     /// Whether it may not start, if it is a member.
     pub(crate) is_group_full: bool,
+    /// Whether it may not start, unless it is one of Decant's own.
+    pub(crate) is_node_full: bool,
     pub(crate) room_for_letters: LetterRoom,
     /// How much it may have of players' timers and effects, and of parked inputs that can't go back.
     pub(crate) room_to_linger: usize,

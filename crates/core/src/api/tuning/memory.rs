@@ -6,8 +6,8 @@ use super::{ms, variable};
 
 variable! {
     Memory:
-    /// The budget shrinks to no less than one part in this many of its usual size, since actors may not be what
-    /// takes the memory.
+    /// Awake actors always get one part in this many of the usual budget, since they may not be what takes the
+    /// memory.
     parts_of_least_budget: u64 = 4, drawn from 4 => 512;
 }
 
@@ -20,6 +20,14 @@ pub(crate) const SPARE_PARTS: u64 = 8;
 /// The budget is shared out in this many parts. The last is kept for players, and the one before it for the work that
 /// others wait for. Idle actors may take one, and so may those that are on their way into memory.
 pub(crate) const BUDGET_PARTS: u64 = 16;
+/// Sleepers' rows and tags may take so many of those parts, which with the least budget come to the largest.
+pub(crate) const LASTING_PARTS: u64 = 20;
+/// Imports and drains fill only so many, since no two nodes get quite the same.
+pub(crate) const PLANNED_PARTS: u64 = 18;
+/// Tags give way to rows once both are one part in this many beyond their limit. A host then looks at so many rows
+/// in a tick.
+pub(crate) const PARTS_OF_SLACK: u64 = 64;
+pub(crate) const ROWS_PER_TICK: usize = 2048;
 /// What a row of the catalog counts for, with its share of a checkpoint's index, and what its timer adds.
 pub(crate) const ROW_BYTES: (u64, u64) = (48, 128);
 /// How many sleepers whose timers are due may wait in line. The others stay on the agenda, which takes less memory.

@@ -11,7 +11,7 @@ pub(in crate::host) struct Ledger {
     pub(in crate::host) bytes: u64,
     /// The part of that which is only promised: those actors have had no visit, so the process doesn't show them yet.
     pub(in crate::host) promised_bytes: u64,
-    /// The stored size of the actors that were woken for background work, and have yet to do it.
+    /// The stored size of the actors that were woken for background work or an erasure, and have yet to do it.
     pub(in crate::host) incoming_bytes: u64,
     /// How many new actors wait for room.
     pub(in crate::host) unborn: usize,
@@ -75,10 +75,10 @@ impl Actors {
     }
 
     /// Counts an actor's stored image, before that is fetched. Returns the weight of the actor.
-    pub(in crate::host) fn reserve(&mut self, id: ActorId, is_background: bool) -> u64 {
+    pub(in crate::host) fn reserve(&mut self, id: ActorId, is_incoming: bool) -> u64 {
         let slot = self.by_id.get_mut(&id).expect("it waited in line");
         (slot.charge.reserved, slot.charge.is_waived) = (slot.image.missing_bytes(), false);
-        slot.charge.incoming = if is_background { slot.charge.reserved } else { 0 };
+        slot.charge.incoming = if is_incoming { slot.charge.reserved } else { 0 };
         self.memory.incoming_bytes += slot.charge.incoming;
         self.memory.count(slot);
         slot.charge.weight

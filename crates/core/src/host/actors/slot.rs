@@ -205,7 +205,9 @@ impl Slot {
 
     /// What it is needed in memory for, unless that is a timer.
     pub(in crate::host) fn need(&self) -> Need {
+        let erases = |it: &Remedy| it.ends_actor() && !matches!(it, Remedy::Import(_));
         match &self.remedy {
+            Some(ordered) if erases(&ordered.remedy) => Need::Erasure,
             _ if self.is_urgent => Need::Player,
             Some(ordered) if matches!(ordered.remedy, Remedy::Import(_)) => Need::Job,
             Some(_) => Need::Player,

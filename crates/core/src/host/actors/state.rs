@@ -53,6 +53,8 @@ pub(in crate::host) enum Obstacle {
 /// What an actor is needed in memory for, the most urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::host) enum Need {
+    /// An operator has ordered it deleted or reset.
+    Erasure,
     /// A client or an operator waits for it.
     Player,
     /// It was awake on a dead node.
@@ -66,8 +68,15 @@ pub(in crate::host) enum Need {
 }
 
 impl Need {
-    pub(in crate::host) const ALL: [Self; 6] =
-        [Self::Player, Self::Recovery, Self::Letter, Self::Job, Self::Timer, Self::Compaction];
+    pub(in crate::host) const ALL: [Self; 7] = [
+        Self::Erasure,
+        Self::Player,
+        Self::Recovery,
+        Self::Letter,
+        Self::Job,
+        Self::Timer,
+        Self::Compaction,
+    ];
 
     pub(in crate::host) fn of(mail: &Mail) -> Self {
         match mail {

@@ -10,7 +10,7 @@ use decant_wire::Address;
 use crate::actor::{Actor, LostCounters, try_dump};
 use crate::api::actors::{ActorName, OrderedRemedy, ParkedAction, ParkedOrder, Remedy};
 use crate::api::errors::Halt;
-use crate::api::operator::{Notice, Refusal, Reply, Ticket};
+use crate::api::operator::{MORE_MEMORY, Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::api::work::Lane;
 use crate::context::Context;
@@ -130,6 +130,15 @@ impl Host {
             return Ok(false);
         }
         match (&ordered.remedy, self.actors.stopped(id)) {
+            (Remedy::Import(_), _)
+                if !self.has(id)
+                    && !self.storage.lasting(&self.actors).has_room_for_imports(&cx.config) =>
+            {
+                return Err(Refusal::NoRoom(format!(
+                    "the sleepers of {} fill their part of its memory; {MORE_MEMORY}",
+                    cx.me.name
+                )));
+            }
             // An actor that doesn't exist yet must not obey a void order later.
             (Remedy::Import(_) | Remedy::Settle(_), _) if !self.has(id) => {
                 self.create(log, id, Actor::new(address.clone().ok_or(Refusal::NoSuchActor)?))

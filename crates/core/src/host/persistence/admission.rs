@@ -5,7 +5,8 @@
 //! Beyond a first burst, what nobody waits for also keeps to a pace, which falls when other work waits.
 //! An actor is admitted while any room is left, so one of any size gets in.
 //!
-//! The budget holds up no turn of an actor that is in memory, and no move. It makes room by `crowding`.
+//! The budget holds up no turn of an actor that is in memory, and no move. It makes room by `crowding`. What that
+//! can't free is `lasting`, and the budget always has some room beyond it, so every wait ends once actors are idle.
 
 use std::collections::VecDeque;
 
@@ -42,14 +43,15 @@ pub(super) struct Admission {
 }
 
 impl Storage {
-    fn budget_bytes(&self, cx: &Context) -> u64 {
-        self.admission.measured_bytes.unwrap_or(cx.config.budget_bytes)
+    fn budget_bytes(&self, cx: &Context, actors: &Actors) -> u64 {
+        let least = self.lasting(actors).bytes() + cx.config.least_budget_bytes();
+        self.admission.measured_bytes.unwrap_or(cx.config.budget_bytes).max(least)
     }
 
     /// What is retained for slow clients is left out. It has pools of its own, and must keep no other player out.
     pub(in crate::host) fn own_bytes(&self, actors: &Actors) -> u64 {
         let awake = actors.memory.bytes.saturating_sub(actors.retention.bytes());
-        awake + self.catalog.weight() + self.index.weight()
+        awake + self.own_lasting().bytes()
     }
 
     /// The same for all hosts, as far as the others have told.
@@ -66,13 +68,15 @@ impl Storage {
     /// Whether the room that was promised to the images under way is gone, since those before them have taken more
     /// than their saved sizes let expect.
     pub(super) fn is_overbooked(&self, cx: &Context, actors: &Actors) -> bool {
-        self.settled_bytes(actors) >= self.budget_bytes(cx)
+        self.settled_bytes(actors) >= self.budget_bytes(cx, actors)
     }
 
     pub(in crate::host) fn tell_of_shares(&self, actors: &mut Actors) {
         let in_line = self.admission.lines.iter().map(VecDeque::len).sum::<usize>();
         let (bytes, Actors { shares, memory, .. }) = (self.own_bytes(actors), actors);
         shares.memory.tell(bytes);
+        shares.rows.tell(self.own_lasting().rows);
+        shares.tags.tell(self.own_lasting().tags);
         shares.promised.tell(memory.promised_bytes);
         shares.waiting.tell((in_line + memory.unborn) as u64);
         shares.incoming.tell(memory.incoming_bytes);
@@ -92,20 +96,20 @@ impl Storage {
         let shown = settled.min(self.admission.settled_bytes.replace(settled).unwrap_or(settled));
         let fitting = (shown + allowed).saturating_sub(resident);
         let usual = cx.config.budget_bytes;
-        let least = usual / cx.config.tuning.memory.parts_of_least_budget;
-        let budget = fitting.clamp(least, usual.saturating_add(usual / 2));
-        self.admission.measured_bytes = Some(budget);
+        self.admission.measured_bytes = Some(fitting.min(usual.saturating_add(usual / 2)));
     }
 
     /// What is free of the budget, without the parts that are kept for more urgent needs.
     fn free_bytes(&self, cx: &Context, actors: &Actors, need: Need) -> u64 {
         let kept_parts = match need {
-            Need::Player => 0,
+            Need::Erasure | Need::Player => 0,
             Need::Recovery | Need::Letter => 1,
             Need::Job | Need::Timer | Need::Compaction => 2,
         };
-        let budget = self.budget_bytes(cx);
+        let budget = self.budget_bytes(cx, actors);
         let part = budget.min(cx.config.budget_bytes) / BUDGET_PARTS;
+        // New work keeps at least half of the room for awake actors.
+        let part = part.min(budget.saturating_sub(self.lasting(actors).bytes()) / 4);
         (budget - kept_parts * part).saturating_sub(self.used_bytes(actors))
     }
 
@@ -135,7 +139,10 @@ impl Storage {
                 > cx.config.idle_bytes().saturating_mul(2)
                 && !cx.store.is_troubled(cx.now.instant)
         };
-        self.free_bytes(cx, actors, need) > 0 && !(need.is_background() && is_store_behind())
+        // An erasure frees more than it takes, so a few at a time go beyond the budget.
+        let goes_beyond = || need == Need::Erasure && !is_crowded(cx, actors);
+        (self.free_bytes(cx, actors, need) > 0 || goes_beyond())
+            && !(need.is_background() && is_store_behind())
     }
 
     /// How much of calls' answers one deduplicator may keep. The more all of them have, the less that is.
@@ -188,7 +195,7 @@ impl Storage {
 
     /// Slows new work down while players' turns wait for the loop or the log, and speeds it up again step by step.
     pub(in crate::host) fn follow_pressure(&mut self, cx: &Context, actors: &Actors) {
-        self.admission.is_half_full = self.used_bytes(actors) > self.budget_bytes(cx) / 2;
+        self.admission.is_half_full = self.used_bytes(actors) > self.budget_bytes(cx, actors) / 2;
         let it = &mut self.admission;
         it.calm_ticks = if cx.pressure.is_high() { 0 } else { it.calm_ticks.wrapping_add(1) };
         it.halvings = match it.calm_ticks {
@@ -237,8 +244,8 @@ impl Storage {
         let Some(&id) = self.admission.lines[need as usize].front() else { return false };
         if actors.get(id).is_some_and(|it| it.state() == State::Blocked(Obstacle::Memory(need))) {
             let part = cx.config.budget_part();
-            let is_crowded = actors.memory.incoming_bytes > actors.shares.incoming.of(part);
-            if !self.has_room(cx, actors, need) || (need.is_background() && is_crowded) {
+            if !self.has_room(cx, actors, need) || (need.is_background() && is_crowded(cx, actors))
+            {
                 return false;
             }
             let is_paced = !need.is_awaited();
@@ -251,7 +258,7 @@ impl Storage {
             if self.fetches_in_vain(id) {
                 actors.waive(id);
             } else {
-                let bytes = actors.reserve(id, need.is_background());
+                let bytes = actors.reserve(id, need.is_background() || need == Need::Erasure);
                 self.admission.ahead_of_pace.0 += if is_paced { bytes } else { 0 };
                 // Another host may be letting its own line in at this moment.
                 self.tell_of_shares(actors);
@@ -267,11 +274,17 @@ impl Storage {
             obstacles.map(|it| actors.blocked_by(it).count() as u64).iter().sum::<u64>()
         };
         MemoryStatus {
-            budget_bytes: self.budget_bytes(cx),
+            budget_bytes: self.budget_bytes(cx, actors),
             used_bytes: self.used_bytes(actors),
             is_short: self.is_short(cx, actors),
             waiting: Need::ALL.map(waiting).iter().sum(),
             waiting_for_players: waiting(Need::Player),
+            sleeper_bytes: self.lasting(actors).bytes(),
         }
     }
+}
+
+/// Whether enough actors are on their way in that no player waits for.
+fn is_crowded(cx: &Context, actors: &Actors) -> bool {
+    actors.memory.incoming_bytes > actors.shares.incoming.of(cx.config.budget_part())
 }

@@ -61,6 +61,10 @@ impl Index {
         self.tag_bytes + actors * INDEXED_BYTES.0 + terms * INDEXED_BYTES.1
     }
 
+    pub(super) fn tag_bytes(&self) -> u64 {
+        self.tag_bytes
+    }
+
     pub(in crate::host) fn get(&self, id: ActorId) -> Option<&Label> {
         self.labels.get(&id)
     }

@@ -70,10 +70,11 @@ impl Labelling {
 
 impl Storage {
     pub(in crate::host) fn advance_labelling(&mut self, parts: &mut Parts, setup: &Arc<Setup>) {
-        let Parts { cx, log, .. } = parts;
+        let Parts { cx, log, actors, .. } = parts;
         if matches!(self.labelling.step, Step::Idle)
             && cx.is_past(self.labelling.resumes_at)
             && cx.view.version().gate::<20>().is_some()
+            && self.has_room_for_tags(cx, actors)
             && log.has_room_for_bulk()
             && !log.is_over_its_limit()
         {

@@ -3,7 +3,7 @@
 //! `checkpoints` captures what has changed, and `snapshotting` keeps images short. An idle actor goes
 //! to `sleep`, early if there is `crowding`, and `waking` fetches it again once `admission` has room
 //! for it. `compaction` and `garbage` keep the store small. The `index` has the actors' tags, and
-//! `labelling` derives those of sleepers anew.
+//! `labelling` derives those of sleepers anew. `lasting` limits what the catalog and the index take.
 
 mod admission;
 mod checkpoints;
@@ -12,6 +12,7 @@ mod crowding;
 mod garbage;
 pub(super) mod index;
 mod labelling;
+mod lasting;
 mod sleep;
 mod snapshotting;
 mod waking;
@@ -43,6 +44,8 @@ pub(crate) struct Storage {
     admission: Admission,
     pub(super) index: Index,
     pub(crate) labelling: Labelling,
+    /// Where the search for tags that can give way goes on.
+    unshed: Option<Range>,
 }
 
 impl Storage {
@@ -57,6 +60,7 @@ impl Storage {
             admission: Admission::default(),
             index: Index::new(taggings),
             labelling: Labelling::default(),
+            unshed: None,
         }
     }
 
@@ -134,13 +138,16 @@ impl Storage {
         }
     }
 
-    /// Gives the actor a new row of the catalog.
+    /// Gives the actor a new row of the catalog, with its tags if there is room for those.
     pub(super) fn log_place(
         &mut self,
         Parts { cx, log, actors, .. }: &mut Parts,
         id: ActorId,
-        place: Place,
+        mut place: Place,
     ) {
+        if place.has_tags() && !self.has_room_for_tags(cx, actors) {
+            place.drop_tags();
+        }
         if let Some(sleep) = place.wake.sleep() {
             cx.clock.witness(sleep.time);
         }
@@ -153,6 +160,7 @@ impl Storage {
             self.index.end_doubt(id)
         }
         self.catalog.insert(id, place);
+        self.tell_of_shares(actors);
     }
 
     /// Removes the rows in `range`, and logs the `record` that says so.

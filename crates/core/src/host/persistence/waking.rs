@@ -67,7 +67,9 @@ impl Storage {
         let mut lost = Vec::new();
         for (id, extents) in self.fetcher.gather(fetched) {
             // Any number of images may become readable at once. Those that find no room are read again later.
-            let lacks_room = |it: &&Slot| !it.has_reserved() || self.is_overbooked(cx, actors);
+            let lacks_room = |it: &&Slot| {
+                !it.has_reserved() || (self.is_overbooked(cx, actors) && it.need() != Need::Erasure)
+            };
             let unplanned = actors.get(id).filter(|it| !it.image.is_loaded()).filter(lacks_room);
             if let Some(need) = unplanned.filter(|_| extents.is_ok()).map(Slot::need)
                 && !self.has_room(cx, actors, need)
