@@ -11,7 +11,7 @@ use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
 use crate::api::work::{JobId, Lane, Worker};
 use crate::ids::ActorId;
-use crate::object_layout::{Extent, Object, ObjectId, Packer, Place, Snapshot};
+use crate::object_layout::{Extent, Object, ObjectId, Packer, Place, Records, Snapshot};
 
 /// Something for a worker to do. It owns all that it touches.
 pub struct Job {
@@ -100,7 +100,7 @@ pub(crate) struct Packed {
 /// What has been packed for a backup. It goes to a worker with each batch, and comes back.
 pub(crate) struct BackupSoFar {
     pub(crate) index: ObjectId,
-    pub(crate) records: Vec<u8>,
+    pub(crate) records: Records,
     pub(crate) packer: Packer,
     pub(crate) part: Part,
 }

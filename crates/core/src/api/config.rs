@@ -11,7 +11,9 @@ use super::front::Layout;
 use super::tuning::Tuning;
 use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
 use super::tuning::limits::{MAX_NAME_BYTES, MAX_RUNTIME_BYTES};
-use super::tuning::memory::{BUDGET_PARTS, LASTING_PARTS, PLANNED_PARTS};
+use super::tuning::memory::{
+    BUDGET_PARTS, INDEXES_AT_ONCE, LASTING_PARTS, PLANNED_PARTS, SPARE_PARTS,
+};
 use crate::api::tuning::log::{PIECE_BYTES, UNCOMMITTED_BYTES};
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
 use crate::version::Versions;
@@ -342,9 +344,19 @@ impl Config {
         self.budget_bytes.div_ceil(BUDGET_PARTS)
     }
 
+    /// What the process may take, and still have some memory to spare.
+    pub(crate) fn usable_memory_bytes(&self) -> u64 {
+        self.memory_bytes - self.memory_bytes / SPARE_PARTS
+    }
+
     /// What awake actors may take however little is left of the budget.
     pub fn least_budget_bytes(&self) -> u64 {
         self.budget_bytes / self.tuning.memory.parts_of_least_budget
+    }
+
+    /// About how much of the catalog one object of an index has, and how many changes make a checkpoint due.
+    pub(crate) fn index_piece_bytes(&self) -> u64 {
+        self.least_budget_bytes() / INDEXES_AT_ONCE as u64
     }
 
     /// What sleepers' rows and tags may take.

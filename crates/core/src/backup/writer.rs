@@ -12,10 +12,10 @@ use crate::api::tuning::operator::ACTORS_NAMED;
 use crate::api::work::{JobId, Lane, Worker};
 use crate::context::{Budget, Context};
 use crate::driver::Action;
-use crate::encoding::{Rope, encode_into};
+use crate::encoding::Rope;
 use crate::jobs::{BackupSoFar, JobResult};
 use crate::log::{INDEX_SEAL, Record};
-use crate::object_layout::{Image, Item, Object, ObjectId, Packer, Parcel, Sleep, Wake};
+use crate::object_layout::{Image, Item, ObjectId, Packer, Parcel, Records, Sleep, Wake};
 use crate::version::Version;
 
 pub(super) struct Writer {
@@ -42,7 +42,7 @@ impl Writer {
             batches,
             packed: Some(BackupSoFar {
                 index,
-                records: Vec::new(),
+                records: Records::default(),
                 packer: Packer::after(index),
                 part,
             }),
@@ -140,12 +140,11 @@ impl BackupSoFar {
             // A restore has them all sleep, so only an end needs a note.
             let lives = wake.note_of_life(version, is_tombstone.then_some(false));
             let place = self.packer.add(Item { actor, kept: None, bytes, wake, label, lives });
-            encode_into(&mut self.records, &Record::Stored(actor, place));
+            Record::Stored(actor, place).add_to(&mut self.records);
             self.part.actors += u64::from(!is_tombstone);
         }
         if is_last {
-            let mut index = Object::new(self.index);
-            index.seal(INDEX_SEAL, &bytes::Bytes::from(std::mem::take(&mut self.records)).into());
+            let index = std::mem::take(&mut self.records).into_object(self.index, INDEX_SEAL);
             self.packer.objects.push(index);
         }
         // All of these are exported before the next batch, so none of them grows any more.

@@ -28,16 +28,16 @@ impl Checkpoints {
     }
 
     /// A closed log's index has the tags of actors that may be deleted elsewhere. So has a checkpoint whose cut
-    /// that log has not committed. If the log opens again, its first index is whole.
+    /// that log has not committed. If the log opens again, its index begins anew.
     fn drop_index(&mut self, cx: &mut Context, log: &Log) {
         let stuck = self.under_way.take_if(|it| matches!(it.step, Step::Uploading(..)));
         if let Some(UnderWay { step: Step::Uploading(upload, _), objects, .. }) = stuck {
             upload.stop(cx);
-            self.index.extend(objects);
+            self.retire(log, objects.into_iter().map(|(object, _)| object));
         }
         if self.under_way.is_none() {
             let index = std::mem::take(&mut self.index);
-            self.retire(log, index.into_iter().map(|(object, _)| object));
+            self.retire(log, index.objects());
         }
     }
 
@@ -52,7 +52,7 @@ impl Checkpoints {
     /// The objects that are needed, or were since the pin, besides those in the catalog.
     pub(crate) fn unpin(&mut self, round: u64) -> Option<impl Iterator<Item = ObjectId>> {
         let uploading = self.under_way.iter().flat_map(|it| &it.objects);
-        let own = self.index.iter().chain(uploading).map(|(object, _)| *object);
+        let own = self.index.objects().chain(uploading.map(|(object, _)| *object));
         Some(self.references.unpin(round)?.chain(own))
     }
 

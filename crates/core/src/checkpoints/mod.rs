@@ -6,22 +6,24 @@
 //! 4. *Upload* them. From then on, a recovery may start at the cut.
 //! 5. Each host *notes* each actor's new place in its catalog.
 //!
-//! An index is a list of the log's own records. It usually holds only what has changed since the
-//! last one, in the log's order, and all of the catalog once those have grown many. It begins with a copy of its
+//! An index is a list of the log's own records. Each of its objects holds what has changed since the
+//! last one, in the log's order, and at times a piece of the catalog (`chain`). Each begins with a copy of its
 //! `Checkpoint` record, so that it can be used even if the log is lost. It is uploaded under two
 //! keys, so that a recovery can do without either. The second copy waits until the cut is committed, so
 //! it also shows a recovery whether the log has gone back.
 
+mod chain;
 mod garbage;
 
+pub(crate) use self::chain::Rows;
+use self::chain::{Chain, Link};
 use crate::api::work::Lane;
 use crate::cold_storage::{Catalog, References, Upload};
 use crate::context::Context;
-use crate::encoding::encode_into;
 use crate::ids::{ActorId, Index, Range};
 use crate::jobs::{JobResult, Packed};
 use crate::log::{INDEX_SEAL, Log, Record};
-use crate::object_layout::{Item, Object, ObjectId, Packer, Place, Wake};
+use crate::object_layout::{Item, ObjectId, Packer, Place, Records, Wake};
 use crate::time::Instant;
 
 /// What a host has for the next checkpoint.
@@ -54,26 +56,25 @@ impl Unstored {
 pub(crate) struct Cut {
     /// Whether it will capture any.
     pub(crate) has_images: bool,
-    /// Present if the index is to be whole.
-    pub(crate) catalog: Option<Catalog>,
+    /// The rows that were wanted: those of this range, in a copy of the catalog that has at least them.
+    pub(crate) rows: Option<(Catalog, Range)>,
+    /// Whether the catalog has no further piece.
+    pub(crate) is_last: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
     /// The records that have changed the catalog since the last cut.
-    changes: Vec<u8>,
+    changes: Records,
     last_cut: Instant,
     /// Since when the next has been due. It lets the payloads finish that had begun by then, so that none begins
     /// again twice.
     due_since: Option<Instant>,
     /// The store has a checkpoint with every change before this moment.
     covered_until: Instant,
-    /// The objects of the last index, with their sizes.
-    index: Vec<(ObjectId, usize)>,
-    /// When the first of those was cut.
-    whole_at: Instant,
-    /// Whether the next index must do without them, since the store has lost some or they are due to be erased.
-    is_index_lost: bool,
+    index: Chain,
+    /// What the hosts were asked for with the next cut.
+    wanted: Rows,
     under_way: Option<UnderWay>,
     references: References,
 }
@@ -81,17 +82,16 @@ pub(crate) struct Checkpoints {
 struct UnderWay {
     batch: Index,
     index: ObjectId,
-    /// Whether its index holds the whole catalog, rather than only the changes.
-    is_whole: bool,
+    link: Link,
     objects: Vec<(ObjectId, usize)>,
     step: Step,
 }
 
 enum Step {
-    /// With its `Checkpoint` record, the images so far, and how many hosts have yet to give theirs.
+    /// With the first records of its index, the rows that follow, the images so far, and how many hosts have yet to give theirs.
     Capturing {
-        record: Vec<u8>,
-        base: Base,
+        records: Records,
+        rows: Vec<(Catalog, Range)>,
         items: Vec<Item>,
         hosts: usize,
     },
@@ -101,20 +101,14 @@ enum Step {
     Noting(usize),
 }
 
-/// What an index has besides the places of the actors that are uploaded with it.
-enum Base {
-    Changes(Vec<u8>),
-    Whole(Vec<Catalog>),
-}
-
 impl Checkpoints {
     /// Keeps these records, which the log has just taken, for the next index.
-    pub(crate) fn add_changes(&mut self, changes: Vec<u8>) {
-        self.changes.extend(changes);
+    pub(crate) fn add_changes(&mut self, changes: Records) {
+        self.changes.append(changes);
     }
 
-    fn has_changes(&self, host: Unstored) -> bool {
-        host.has_images || !self.changes.is_empty() || self.is_index_lost
+    fn has_changes(&self, cx: &Context, host: Unstored) -> bool {
+        host.has_images || !self.changes.is_empty() || self.index.is_owed_one(cx)
     }
 
     /// Whether it is time for step 1. `wanted_from` is a batch that the log wants to be trimmed up to.
@@ -125,19 +119,17 @@ impl Checkpoints {
         host: Unstored,
         wanted_from: Option<Index>,
     ) -> bool {
-        // They may have the tags of an actor that was deleted since.
-        self.is_index_lost |= self.index.len() > 1
-            && self.under_way.is_none()
-            && cx.is_past(self.whole_at + cx.config.erase_within / 4);
         let is_due = host.awaited_bytes > cx.config.idle_bytes()
             || host.is_starved
+            || self.changes.len() as u64 > cx.config.index_piece_bytes()
             || log.nears_its_limit(cx)
             || wanted_from.is_some_and(|first| log.checkpoint() < first)
             || (host.has_seen_letters
-                && self.has_changes(host)
+                && self.has_changes(cx, host)
                 && cx.is_past(self.last_cut + cx.config.session_timeout / 4))
             || (cx.is_past(self.last_cut + cx.config.checkpoint_interval)
-                && (self.has_changes(host) || self.references.any_needed_from(log.checkpoint())));
+                && (self.has_changes(cx, host)
+                    || self.references.any_needed_from(log.checkpoint())));
         is_due && self.under_way.is_none() && log.can_cut() && !self.waits_for_writes(cx, host)
     }
 
@@ -145,30 +137,28 @@ impl Checkpoints {
         host.writes_since.is_some_and(|it| it <= *self.due_since.get_or_insert(cx.now.instant))
     }
 
-    /// Whether the next index is to have the whole catalog.
-    pub(crate) fn wants_catalog(&self, cx: &Context, host: Unstored) -> bool {
-        let is_time = self.index.split_first().is_none_or(|((_, whole), later)| {
-            let changes = self.changes.len() + later.iter().map(|(_, bytes)| bytes).sum::<usize>();
-            self.index.len() >= cx.config.tuning.snapshots.longest_index || changes > 2 * whole
-        });
-        self.is_index_lost || (self.has_changes(host) && is_time)
+    /// Decides which rows the hosts are to give with their next cut.
+    pub(crate) fn ask_for_rows(&mut self, cx: &Context, host: Unstored) -> Rows {
+        let changes = self.has_changes(cx, host).then_some(self.changes.len());
+        self.wanted = self.index.wanted_rows(cx, changes);
+        self.wanted
     }
 
     /// The newest object of the last index. The node names it to the collector until it has a newer one.
     pub(crate) fn last_index(&self) -> Option<ObjectId> {
-        self.index.last().map(|(object, _)| *object)
+        self.index.objects().next_back()
     }
 
     /// Has the next index rely on no earlier one.
     pub(crate) fn forget_index(&mut self) {
-        self.is_index_lost = true;
+        self.index.is_lost = true;
     }
 
     /// Whether a salvage would now bring back letters that their receivers may soon forget. They
     /// remember a stream for a session timeout after its goodbye, which half of is left for this
     /// news to reach them.
     pub(crate) fn is_old(&mut self, cx: &Context, log: &Log, host: Unstored) -> bool {
-        if !log.is_open() || (!self.has_changes(host) && self.under_way.is_none()) {
+        if !log.is_open() || (!self.has_changes(cx, host) && self.under_way.is_none()) {
             self.covered_until = cx.now.instant;
         }
         host.has_seen_letters && cx.is_past(self.covered_until + cx.config.session_timeout / 2)
@@ -177,30 +167,27 @@ impl Checkpoints {
     /// Step 1. The log must have all that each host wrote before its cut, and nothing else.
     pub(crate) fn cut(&mut self, cx: &mut Context, log: &mut Log, cuts: Vec<Cut>) {
         let hosts = cuts.iter().filter(|it| it.has_images).count();
-        let catalogs: Option<Vec<_>> = cuts.into_iter().map(|it| it.catalog).collect();
-        let is_whole = catalogs.is_some();
-        let has_changes = hosts > 0 || is_whole || !self.changes.is_empty();
+        let are_last = cuts.iter().all(|it| it.is_last);
+        let has_changes = hosts > 0 || !self.changes.is_empty();
+        let link = self.index.cut(cx.now.instant, (self.wanted, are_last), has_changes);
+        let has_object = has_changes || self.wanted != Rows::None;
         (self.last_cut, self.due_since) = (cx.now.instant, None);
-        if is_whole {
-            (self.is_index_lost, self.whole_at) = (false, cx.now.instant);
-        }
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let checkpoint = log.next_checkpoint();
         let index = ObjectId { written, writer: cx.me.id, checkpoint, part: 0 };
-        let kept = self.index.iter().filter(|_| !is_whole).map(|(object, _)| *object);
-        let (batch, record) = log.cut(cx, kept.chain(has_changes.then_some(index)).collect());
-        let changes = Base::Changes(std::mem::take(&mut self.changes));
-        let step = match has_changes {
-            true => Step::Capturing {
-                record,
-                base: catalogs.map_or(changes, Base::Whole),
-                items: Vec::new(),
-                hosts,
-            },
+        let objects = self.index.kept_by(link).chain(has_object.then_some(index));
+        let (batch, record) = log.cut(cx, objects.collect());
+        let (mut records, changes) = (Records::from(record), std::mem::take(&mut self.changes));
+        if !link.is_whole {
+            records.append(changes);
+        }
+        let rows = cuts.into_iter().filter_map(|it| it.rows).collect();
+        let step = match has_object {
+            true => Step::Capturing { records, rows, items: Vec::new(), hosts },
             false => Step::Uploading(Upload::new(Vec::new()), Vec::new()),
         };
-        self.under_way = Some(UnderWay { batch, index, is_whole, objects: Vec::new(), step });
-        if has_changes && hosts == 0 {
+        self.under_way = Some(UnderWay { batch, index, link, objects: Vec::new(), step });
+        if has_object && hosts == 0 {
             self.take_images(cx, Vec::new());
         }
         cx.wake_now();
@@ -210,15 +197,15 @@ impl Checkpoints {
     pub(crate) fn take_images(&mut self, cx: &mut Context, more: Vec<Item>) {
         let under_way = self.under_way.as_mut().expect("images come after a cut");
         let step = std::mem::replace(&mut under_way.step, Step::Packing);
-        let Step::Capturing { record, base, mut items, hosts } = step else {
+        let Step::Capturing { records, rows, mut items, hosts } = step else {
             unreachable!("each host's images come once");
         };
         items.extend(more);
         if hosts > 1 {
-            return under_way.step = Step::Capturing { record, base, items, hosts: hosts - 1 };
+            return under_way.step = Step::Capturing { records, rows, items, hosts: hosts - 1 };
         }
         let index = under_way.index;
-        cx.spawn(Lane::Bulk, move |_| JobResult::Checkpoint(pack(index, record, items, base)));
+        cx.spawn(Lane::Bulk, move |_| JobResult::Checkpoint(pack(index, records, items, rows)));
     }
 
     pub(crate) fn take_packed(&mut self, Packed { objects, places }: Packed) {
@@ -253,31 +240,28 @@ impl Checkpoints {
         if let Some(UnderWay { step: Step::Noting(hosts @ 2..), .. }) = &mut self.under_way {
             return *hosts -= 1;
         }
-        let Some(UnderWay { index, is_whole, objects, .. }) = self.under_way.take() else { return };
+        let Some(UnderWay { index, link, objects, .. }) = self.under_way.take() else { return };
         self.covered_until = self.covered_until.max(self.last_cut);
         let (new_index, packs): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|it| it.0 == index);
-        let old_index = if is_whole { std::mem::take(&mut self.index) } else { Vec::new() };
-        self.index.extend(new_index);
+        let old_index = self.index.add(link, new_index.first().copied());
         // The index names the packs, even if the catalog no longer does.
         self.retire(log, packs.into_iter().chain(old_index).map(|(object, _)| object));
     }
 }
 
-fn pack(index: ObjectId, mut records: Vec<u8>, mut items: Vec<Item>, base: Base) -> Packed {
+fn pack(
+    index: ObjectId,
+    mut records: Records,
+    mut items: Vec<Item>,
+    rows: Vec<(Catalog, Range)>,
+) -> Packed {
     items.sort_unstable_by_key(|item| item.actor);
-    match base {
-        Base::Changes(changes) => records.extend(changes),
-        Base::Whole(catalogs) => {
-            let stored = catalogs
-                .iter()
-                .flat_map(|it| it.within(Range::ALL))
-                // A row that is replaced below may have the tags of a deleted actor.
-                .filter(|(id, _)| items.binary_search_by_key(id, |item| item.actor).is_err())
-                .map(|(id, place)| Record::Stored(id, place));
-            stored.for_each(|record| encode_into(&mut records, &record));
-        }
-    }
+    rows.iter()
+        .flat_map(|(catalog, range)| catalog.within(*range))
+        // A row that is replaced below may have the tags of a deleted actor.
+        .filter(|(id, _)| items.binary_search_by_key(id, |item| item.actor).is_err())
+        .for_each(|(id, place)| Record::Stored(id, place).add_to(&mut records));
     // Sleepers get objects of their own. Among actors that soon change again, they would be left in
     // a mostly dead object, be compacted into the next such object, and so on for ever.
     let (awake, asleep): (Vec<_>, _) = items.into_iter().partition(|it| it.wake == Wake::Now);
@@ -288,11 +272,9 @@ fn pack(index: ObjectId, mut records: Vec<u8>, mut items: Vec<Item>, base: Base)
     }
     places.sort_by_key(|(actor, _)| *actor);
     for (id, place) in &places {
-        encode_into(&mut records, &Record::Stored(*id, place.clone()));
+        Record::Stored(*id, place.clone()).add_to(&mut records);
     }
-    let mut object = Object::new(index);
-    object.seal(INDEX_SEAL, &bytes::Bytes::from(records).into());
-    packer.objects.push(object);
+    packer.objects.push(records.into_object(index, INDEX_SEAL));
     Packed { objects: packer.objects, places }
 }
 
@@ -323,7 +305,7 @@ mod tests {
             Item { wake, ..Item::new(ActorId(id), None, bytes) }
         };
         let items = [(1, Wake::Never), (2, Wake::Now), (3, Wake::Never), (4, Wake::Now)].map(item);
-        let packed = pack(index, Vec::new(), items.into(), Base::Changes(Vec::new()));
+        let packed = pack(index, Records::default(), items.into(), Vec::new());
         let parts: Vec<_> = packed.places.iter().map(|(_, it)| it.first.object.part).collect();
         assert_eq!(parts, [2, 1, 2, 1]);
     }

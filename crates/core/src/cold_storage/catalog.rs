@@ -31,15 +31,14 @@ struct Row {
     class: u16,
 }
 
-/// Cloning it shares the pages, so a worker can write out a copy while the node goes on.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Catalog {
     /// Sorted rows, by their first actor. No page is empty.
     pages: BTreeMap<ActorId, Arc<Vec<Row>>>,
     len: usize,
     more: BTreeMap<ActorId, Vec<Extent>>,
     sleeps: BTreeMap<ActorId, Wake>,
-    /// Cloning shares this too.
+    /// A clone of it shares its parts.
     tags: Tags,
     objects: Objects,
     classes: Classes,
@@ -124,6 +123,35 @@ impl Catalog {
 
     pub(crate) fn tag_bytes(&self) -> u64 {
         self.tags.1
+    }
+
+    /// The beginning of `range` whose rows and tags come to about so many bytes. It has a row if the range has any.
+    pub(crate) fn first_piece(&self, range: Range, bytes: u64) -> Range {
+        let row_bytes = (self.weight() + self.tag_bytes()) / self.len.max(1) as u64;
+        let rows = (bytes / row_bytes.max(1)).max(1) as usize;
+        // This passes whole pages at a step.
+        let mut beyond = self.slices(range).flatten().skip(rows - 1);
+        match beyond.next().filter(|_| beyond.next().is_some()) {
+            Some(last) => Range { last: last.actor, ..range },
+            None => range,
+        }
+    }
+
+    /// A copy that is right within `range`. It shares the pages, so a worker can write it out while the node goes on.
+    pub(crate) fn copy_for(&self, range: Range) -> Self {
+        fn part<T: Clone>(map: &BTreeMap<ActorId, T>, range: Range) -> BTreeMap<ActorId, T> {
+            map.range(range.ids()).map(|(id, it)| (*id, it.clone())).collect()
+        }
+        let first = self.page_of(range.first).unwrap_or(range.first);
+        Self {
+            pages: part(&self.pages, Range { first, ..range }),
+            len: self.len,
+            more: part(&self.more, range),
+            sleeps: part(&self.sleeps, range),
+            tags: self.tags.clone(),
+            objects: self.objects.clone(),
+            classes: self.classes.clone(),
+        }
     }
 
     pub(crate) fn contains(&self, actor: ActorId) -> bool {

@@ -11,6 +11,7 @@ use crate::api::actors::{ActorName, ListRequest, OrderedRemedy};
 use crate::api::objects::RequestId;
 use crate::api::operator::{Phase, Ticket};
 use crate::api::work::{JobId, Quarantine};
+use crate::checkpoints::Rows;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::routes::Route;
 use crate::cluster::writes::{Verdict, Write};
@@ -102,8 +103,8 @@ pub(crate) enum HostOrder {
     /// Run one of the cluster's first shards.
     Found(ShardRecord),
 
-    /// Take the cut for a checkpoint, whose index is whole or not.
-    Cut(bool),
+    /// Take the cut for a checkpoint, whose index is to have these rows.
+    Cut(Rows),
     Note(Vec<(ActorId, Place)>),
     /// Have the next checkpoint rely on no earlier object for what is in memory.
     StoreAllAnew,
@@ -258,7 +259,7 @@ impl HostPartition {
                 host.report_idle(cx, log, record.range);
             }
 
-            HostOrder::Cut(is_whole) => host.cut(cx, log, is_whole),
+            HostOrder::Cut(rows) => host.cut(cx, log, rows),
             HostOrder::Note(places) => host.storage.take_places(places),
             HostOrder::StoreAllAnew => host.store_all_anew(),
             HostOrder::Collect(round, way) => {

@@ -22,7 +22,8 @@ impl Hosts {
         let unstored = self.summary().unstored;
         if !self.is_cutting && self.checkpoints.is_due(cx, log, unstored, wanted_from) {
             self.is_cutting = true;
-            self.order(cx, HostOrder::Cut(self.checkpoints.wants_catalog(cx, unstored)));
+            let rows = self.checkpoints.ask_for_rows(cx, unstored);
+            self.order(cx, HostOrder::Cut(rows));
             self.hear(cx, log);
         }
         let Some(cuts) = self.gather(|it| &mut it.cuts) else { return false };

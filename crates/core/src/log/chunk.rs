@@ -6,6 +6,7 @@ use super::{Log, Record};
 use crate::context::Context;
 use crate::encoding::encode_into;
 use crate::ids::{Generation, Index, Range};
+use crate::object_layout::Records;
 use crate::time::Instant;
 
 /// Counts one host's chunks, from 1. A host doesn't know which batch will take a chunk.
@@ -17,7 +18,7 @@ pub(crate) struct ChunkNumber(pub(crate) u64);
 pub(crate) struct Chunk {
     pub(crate) records: Vec<u8>,
     /// A copy of the records that change the catalog, for the next checkpoint's index.
-    pub(crate) changes: Vec<u8>,
+    pub(crate) changes: Records,
     /// The ranges that the records hold, each with its generation, or clear.
     pub(super) holds: Vec<(Range, Option<Generation>)>,
     /// Whether its batch must not wait for the commit interval.
@@ -36,7 +37,7 @@ impl Chunk {
             _ => {}
         }
         if matches!(record, Record::Stored(..) | Record::Gone(_) | Record::Clear(_)) {
-            encode_into(&mut self.changes, record);
+            record.add_to(&mut self.changes);
         }
         encode_into(&mut self.records, record);
     }

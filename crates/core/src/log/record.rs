@@ -10,7 +10,7 @@ use crate::api::tuning::log::PIECE_BYTES;
 use crate::encoding::{Rope, encode_into, stored};
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Profile;
-use crate::object_layout::{ObjectId, Place};
+use crate::object_layout::{ObjectId, Place, Records};
 
 /// Each checksum covers an actor's id. An index belongs to no actor, so it uses this id.
 pub(crate) const INDEX_SEAL: ActorId = ActorId(0);
@@ -76,6 +76,12 @@ pub(crate) enum Payload {
     Image,
     /// The part of its image that the store has. A move sends this, but its target doesn't log it.
     StoredImage,
+}
+
+impl Record<'_> {
+    pub(crate) fn add_to(&self, index: &mut Records) {
+        index.add(self, if let Self::Stored(_, place) = self { Some(place) } else { None });
+    }
 }
 
 impl<'a> Piece<'a> {

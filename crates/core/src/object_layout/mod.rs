@@ -5,8 +5,10 @@ mod image;
 mod label;
 mod pack;
 mod place;
+mod records;
 
 pub(crate) use image::{Image, Parcel, Snapshot};
 pub(crate) use label::{Class, Label, Taggings};
 pub(crate) use pack::{CHECKSUM_BYTES, Item, Object, Packer, unseal};
 pub(crate) use place::{Extent, ObjectId, PREFIX, Place, Sleep, Wake};
+pub(crate) use records::Records;

@@ -54,14 +54,25 @@ impl Object {
     /// Appends a checksum and then the bytes. The checksum also covers the actor's id, so a pointer
     /// to another actor's bytes is detected.
     pub(crate) fn seal(&mut self, actor: ActorId, bytes: &Rope) -> Extent {
+        self.seal_copying_under(COPIED_BYTES, actor, bytes)
+    }
+
+    /// The same, and shares the parts that have at least `least` bytes.
+    pub(super) fn seal_copying_under(
+        &mut self,
+        least: usize,
+        actor: ActorId,
+        bytes: &Rope,
+    ) -> Extent {
         let mut checksum = Xxh3::with_seed(actor.0 as u64);
         bytes.parts().for_each(|part| checksum.update(part));
         self.newest.extend(checksum.digest().to_le_bytes());
         for part in bytes.parts() {
-            if part.len() < COPIED_BYTES {
+            if part.len() < least {
                 self.newest.extend_from_slice(part);
             } else {
-                self.parts.extend([std::mem::take(&mut self.newest).into(), part.clone()]);
+                let newest = (!self.newest.is_empty()).then(|| std::mem::take(&mut self.newest));
+                self.parts.extend(newest.map(Bytes::from).into_iter().chain([part.clone()]));
             }
         }
         let (offset, len) = (self.len, CHECKSUM_BYTES + bytes.len());

@@ -28,6 +28,8 @@ pub(crate) const PLANNED_PARTS: u64 = 18;
 /// in a tick.
 pub(crate) const PARTS_OF_SLACK: u64 = 64;
 pub(crate) const ROWS_PER_TICK: usize = 2048;
+/// A recovery reads so many objects of an index at once. Together they have about the least budget.
+pub(crate) const INDEXES_AT_ONCE: usize = 8;
 /// What a row of the catalog counts for, with its share of a checkpoint's index, and what its timer adds.
 pub(crate) const ROW_BYTES: (u64, u64) = (48, 128);
 /// How many sleepers whose timers are due may wait in line. The others stay on the agenda, which takes less memory.

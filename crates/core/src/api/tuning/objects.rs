@@ -35,6 +35,8 @@ pub(crate) const STORE_RETRY: Duration = ms(250);
 pub(crate) const OBJECT_BYTES: usize = 32 << 20;
 /// Larger buffers are uploaded as they are, and smaller ones are copied together.
 pub(crate) const COPIED_BYTES: usize = 64 << 10;
+/// Tags of this size or more are not copied into an index. Sharing them takes over half as much.
+pub(crate) const COPIED_TAG_BYTES: usize = 512;
 /// Loading an actor takes a request for each of its extents, so it has few.
 pub(crate) const MOST_EXTENTS: usize = 8;
 /// How many reads a node has under way.

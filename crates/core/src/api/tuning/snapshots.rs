@@ -10,7 +10,7 @@ variable! {
     actors_per_look: usize = 32, drawn from 1 => 32;
     /// How many rows of the catalog are looked at between two checks of the time budget.
     rows_per_look: usize = 256, drawn from 1 => 256;
-    /// A recovery reads this many objects of an index at most.
+    /// An index has this many objects at most, or twice as many as its catalog has pieces.
     longest_index: usize = 32, drawn from 2 => 32;
 }
 

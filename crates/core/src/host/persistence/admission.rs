@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use super::Storage;
 use crate::api::operator::MemoryStatus;
 use crate::api::tuning::memory::{
-    BUDGET_PARTS, BYTES_PER_SAVED_BYTE, LEAST_KEPT_BYTES, PACE_STEP, PARTS_TO_KEEP, SPARE_PARTS,
+    BUDGET_PARTS, BYTES_PER_SAVED_BYTE, LEAST_KEPT_BYTES, PACE_STEP, PARTS_TO_KEEP,
     TICKS_TO_SPEED_UP, TIMERS_IN_LINE,
 };
 use crate::api::tuning::pace::MOST_HALVINGS;
@@ -90,7 +90,7 @@ impl Storage {
     /// What is free is added only to the actors that the measure surely shows. Room that is promised, or that was
     /// taken while the measure was on its way, would else be handed out again.
     pub(in crate::host) fn note_resident(&mut self, cx: &Context, actors: &Actors, resident: u64) {
-        let allowed = cx.config.memory_bytes - cx.config.memory_bytes / SPARE_PARTS;
+        let allowed = cx.config.usable_memory_bytes();
         let [allowed, resident] = [allowed, resident].map(|it| it / BYTES_PER_SAVED_BYTE);
         let settled = self.settled_bytes(actors);
         let shown = settled.min(self.admission.settled_bytes.replace(settled).unwrap_or(settled));

@@ -4,12 +4,12 @@
 //! Images are captured a few at a time, and always before they change again.
 
 use super::Storage;
-use crate::checkpoints::{Cut, Unstored};
+use crate::checkpoints::{Cut, Rows, Unstored};
 use crate::context::{Budget, Context};
 use crate::host::actors::{Actors, Slot, Stay};
 use crate::host::parts::Parts;
 use crate::host::reports::HostReport;
-use crate::ids::{ActorId, Range};
+use crate::ids::{self, ActorId, Range};
 use crate::object_layout::{Item, Label, Place};
 use crate::version::Version;
 
@@ -25,6 +25,8 @@ pub(super) struct Checkpoints {
     has_seen_letters: bool,
     /// The size of the actors that wait for the next checkpoint so that they can sleep.
     awaited_bytes: u64,
+    /// The rows that the index's renewal has yet to get.
+    unrenewed: Option<Range>,
     step: Step,
 }
 
@@ -102,15 +104,25 @@ impl Storage {
     }
 
     /// Begins to capture the images that have changed.
-    pub(in crate::host) fn cut(&mut self, version: Version, is_whole: bool) -> Cut {
+    pub(in crate::host) fn cut(&mut self, cx: &Context, rows: Rows) -> Cut {
         let it = &mut self.checkpoints;
         assert!(matches!(it.step, Step::Idle), "checkpoint {} isn't finished", it.number);
-        (it.number, it.version, it.awaited_bytes) = (it.number + 1, version, 0);
+        (it.number, it.version, it.awaited_bytes) = (it.number + 1, cx.view.version(), 0);
         let has_images = !it.dirty.is_empty();
         if has_images {
             it.step = Step::Capturing { left: std::mem::take(&mut it.dirty), items: Vec::new() };
         }
-        Cut { has_images, catalog: is_whole.then(|| self.catalog.clone()) }
+        let piece_bytes = cx.config.index_piece_bytes() / cx.config.tuning.hosts.count as u64;
+        let (left, bytes) = match rows {
+            Rows::None => (None, 0),
+            Rows::FirstPiece => (Some(Range::ALL), piece_bytes),
+            Rows::NextPiece => (it.unrenewed, piece_bytes),
+            Rows::All => (Some(Range::ALL), u64::MAX),
+        };
+        let piece = left.map(|left| self.catalog.first_piece(left, bytes));
+        it.unrenewed = piece.and_then(|piece| ids::after(Range::ALL, Some(piece.last)));
+        let rows = piece.map(|piece| (self.catalog.copy_for(piece), piece));
+        Cut { has_images, rows, is_last: it.unrenewed.is_none() }
     }
 
     /// Begins to note where the captured images are.
