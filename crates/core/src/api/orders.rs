@@ -45,7 +45,11 @@ impl Order {
 
     /// Whether no node would take the lack of its id for a proof that it wasn't obeyed.
     pub(crate) fn is_to_be_forgotten(self, now: WallTime) -> bool {
-        now >= self.until + ORDER_REMEMBERED + LARGE_STEP
+        now >= self.forgotten_at()
+    }
+
+    pub(crate) fn forgotten_at(self) -> WallTime {
+        self.until + ORDER_REMEMBERED + LARGE_STEP
     }
 
     /// How long it may really take until an order with this lifetime has expired for all nodes.

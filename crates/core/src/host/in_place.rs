@@ -129,5 +129,9 @@ impl Host {
         if let Some(shard) = self.shards.get(id).filter(|_| !outputs.is_empty()) {
             shard.send(cx, log, slot.last_batch, &mut outputs);
         }
+        if let Some(slot) = self.actors.get_mut(id).filter(|it| it.has_stale_snapshot()) {
+            slot.chores.snapshot = true;
+            self.actors.make_ready(id);
+        }
     }
 }

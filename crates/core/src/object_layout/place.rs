@@ -108,7 +108,7 @@ pub(crate) enum Wake {
     /// It has a timer, or parked inputs.
     Later(Sleep),
     Never,
-    /// It is a tombstone that only remembers streams of letters, and wakes to forget them. One that is deleted
+    /// It is a tombstone that only remembers streams of letters and receipts, and wakes to forget them. One that is deleted
     /// for good is never due.
     ToForget(Sleep),
 }

@@ -431,6 +431,7 @@ impl Visit {
         let has_slept_enough = self.sweeps_slept > setup.sweeps_to_expire;
         if has_slept_enough || (self.sweeps_slept > 0 && !setup.keeps_closed_streams) {
             actor.runtime.letters.age_closed(setup, self.sweeps_slept, time);
+            actor.runtime.receipts.sweep(setup, time, terms.steady_time);
         }
         let has_waited = actor.end_wait(time);
         if chores.sweep && actor.halt().is_none() {

@@ -19,6 +19,8 @@ variable! {
 pub(crate) const LEAST_ENTRY_BYTES: usize = 16 << 10;
 /// With this many bytes of entries it is due one in any case.
 pub(crate) const MOST_ENTRY_BYTES: usize = 32 << 20;
+/// A snapshot is searched for what has left its actor only if it has so many bytes for each sender.
+pub(crate) const BYTES_WORTH_A_LOOK: usize = 4 << 10;
 /// A sleeper is loaded this long before its timer is due, so that the timer isn't late.
 pub(crate) const WAKE_EARLY: Duration = secs(1);
 /// A page of the catalog is split beyond this, so that inserting a row stays cheap.

@@ -11,6 +11,8 @@ pub(in crate::host) struct Ledger {
     pub(in crate::host) bytes: u64,
     /// The part of that which is only promised: those actors have had no visit, so the process doesn't show them yet.
     pub(in crate::host) promised_bytes: u64,
+    /// The part that halted actors have.
+    pub(in crate::host) halted_bytes: u64,
     /// The stored size of the actors that were woken for background work or an erasure, and have yet to do it.
     pub(in crate::host) incoming_bytes: u64,
     /// How many new actors wait for room.
@@ -22,6 +24,7 @@ pub(in crate::host) struct Ledger {
 pub(in crate::host) struct Charge {
     weight: u64,
     promised: u64,
+    halted: u64,
     /// The size of the image that is being fetched.
     reserved: u64,
     incoming: u64,
@@ -52,16 +55,21 @@ impl Slot {
 impl Ledger {
     pub(super) fn count(&mut self, slot: &mut Slot) {
         let weight = slot.weight();
-        self.bytes = self.bytes + weight - std::mem::replace(&mut slot.charge.weight, weight);
-        let promised = if slot.address.is_none() { weight } else { 0 };
-        self.promised_bytes =
-            self.promised_bytes + promised - std::mem::replace(&mut slot.charge.promised, promised);
+        let part = |is_in_it: bool| if is_in_it { weight } else { 0 };
+        let recount =
+            |sum: &mut u64, old: &mut u64, new| *sum = *sum + new - std::mem::replace(old, new);
+        let (promised, halted) =
+            (slot.address.is_none(), slot.state == State::Blocked(Obstacle::Halted));
+        recount(&mut self.bytes, &mut slot.charge.weight, weight);
+        recount(&mut self.promised_bytes, &mut slot.charge.promised, part(promised));
+        recount(&mut self.halted_bytes, &mut slot.charge.halted, part(halted));
     }
 
     pub(super) fn close(&mut self, slot: &mut Slot) {
-        let Charge { weight, promised, incoming, .. } = std::mem::take(&mut slot.charge);
+        let Charge { weight, promised, halted, incoming, .. } = std::mem::take(&mut slot.charge);
         self.bytes -= weight;
         self.promised_bytes -= promised;
+        self.halted_bytes -= halted;
         self.incoming_bytes -= incoming;
     }
 }

@@ -33,7 +33,7 @@ pub(super) use self::usage::Usage;
 use super::commons::{Commons, Shares};
 use super::shard::Shards;
 use crate::actor::Actor;
-use crate::api::errors::DataError;
+use crate::api::errors::{DataError, Halt};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::time::WallTime;
@@ -44,7 +44,7 @@ pub(super) struct Actors {
     /// Those that have become ready since the scheduler last looked.
     newly_ready: Vec<ActorId>,
     blocked: BTreeSet<(Obstacle, ActorId)>,
-    /// Why each halted or lost actor is so.
+    /// Why each halted or lost actor is so. A halted one may have left memory.
     stopped: StoppedActors,
     /// Those that have runtime state but no game state: they have ended, or no handler has run.
     tombstones: BTreeSet<ActorId>,
@@ -107,6 +107,12 @@ impl Actors {
         self.stopped.range(range.ids()).map(|(id, it)| (*id, it))
     }
 
+    pub(super) fn forget_stopped(&mut self, range: Range) {
+        for id in Vec::from_iter(self.stopped_in(range).map(|(id, _)| id)) {
+            self.stopped.remove_mut(&id);
+        }
+    }
+
     pub(super) fn tombstones(&self) -> &BTreeSet<ActorId> {
         &self.tombstones
     }
@@ -149,7 +155,6 @@ impl Actors {
     pub(super) fn remove(&mut self, id: ActorId) -> Box<Slot> {
         self.enter(id, State::Idle);
         let mut slot = self.by_id.remove(&id).expect("it has just become idle");
-        self.stopped.remove_mut(&id);
         self.tombstones.remove(&id);
         self.agenda.note(id, &mut slot.alarm, None);
         self.credit.close(&mut slot.account);
@@ -323,7 +328,9 @@ impl Actors {
 
     /// Notes that the actor's image is in memory now.
     pub(super) fn note_loaded(&mut self, id: ActorId) -> &mut Slot {
-        self.stopped.remove_mut(&id);
+        if self.stopped(id).is_some_and(|it| matches!(it.why, Halt::Unreadable(_))) {
+            self.stopped.remove_mut(&id);
+        }
         self.enter(id, State::Idle);
         self.weigh(id).expect("it is awake")
     }

@@ -27,6 +27,8 @@ pub(in crate::host) struct Usage {
     behind_us: u32,
     /// Whether some of its last visit's entries found no room in the log.
     pub(in crate::host) has_waited_for_the_log: bool,
+    /// What its snapshot has of [passing bytes](crate::actor::Actor::passing_bytes), if this node has taken that.
+    pub(in crate::host) passing_bytes: Option<usize>,
     /// How many visits in a row have had a slow turn.
     slow_visits: u32,
     /// Whether a visit was given up, and no quick turn has run since.

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use super::Storage;
 use crate::actor::Report;
 use crate::context::{Budget, Context};
-use crate::host::actors::{Need, Slot, SnapshotJob, Stay, discard_slots};
+use crate::host::actors::{Need, Obstacle, Slot, SnapshotJob, State, Stay, discard_slots};
 use crate::host::parts::Parts;
 use crate::ids::ActorId;
 
@@ -51,7 +51,9 @@ impl Storage {
     /// Looks at an actor after a visit.
     pub(in crate::host) fn note_if_idle(&mut self, parts: &mut Parts, id: ActorId) {
         let Some(slot) = parts.actors.weigh(id) else { return };
-        if slot.stay == Stay::New && slot.could_sleep(parts.cx) {
+        if slot.state() == State::Blocked(Obstacle::Halted) {
+            self.shelve_if_halted(parts, id);
+        } else if slot.stay == Stay::New && slot.could_sleep(parts.cx) {
             slot.stay = Stay::Listed;
             self.crowding.idle.push_back((id, slot.weight()));
             self.crowding.bytes += slot.weight();

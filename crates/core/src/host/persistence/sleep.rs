@@ -5,7 +5,7 @@ use crate::actor::Actor;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::Context;
 use crate::host::actors::discard_slots;
-use crate::host::actors::{Slot, SnapshotJob, Stay};
+use crate::host::actors::{Obstacle, Slot, SnapshotJob, State, Stay};
 use crate::host::parts::Parts;
 use crate::ids::ActorId;
 use crate::object_layout::{Label, Place, Sleep, Wake};
@@ -20,9 +20,9 @@ impl Slot {
         let actor = self.idle_actor().filter(|_| !self.expects_work())?;
         if !actor.is_at_rest() {
             let time = cx.clock.time().max(actor.time());
-            let due = Some(time + cx.config.session_timeout + WAKE_EARLY);
-            let may_sleep =
-                self.is_crowded_out() && actor.only_remembers_letters() && !actor.is_blank();
+            let due = actor.remembers_orders_until().max(Some(time + cx.config.session_timeout));
+            let due = due.map(|it| it + WAKE_EARLY);
+            let may_sleep = self.is_crowded_out() && actor.only_remembers() && !actor.is_blank();
             return may_sleep.then_some(Wake::ToForget(Sleep { due, parked: 0, time }));
         }
         // A token that has expired, or no longer covers it, could not wake it for those.
@@ -47,6 +47,14 @@ impl Slot {
         Some(Place { first, more: Vec::new(), wake, label, lives })
     }
 
+    fn only_waits_for_help(&self) -> bool {
+        self.state() == State::Blocked(Obstacle::Halted)
+            && self.actor.as_ref().is_some_and(|it| it.only_waits_for_help())
+            && !self.has_work()
+            && self.remedy.is_none()
+            && self.snapshot_job == SnapshotJob::None
+    }
+
     pub(super) fn label_for(&self, version: Version) -> Since<20, Label> {
         self.label.clone().map(|it| Since::new(version, it)).unwrap_or_default()
     }
@@ -58,12 +66,30 @@ fn has_time_to_sleep(cx: &Context, actor: &Actor) -> bool {
 }
 
 impl Storage {
+    /// Takes a halted actor out of memory, if those have more than the idle ones may. It stays listed as stopped, and
+    /// keeps its row. So mail or an order fetches it again, and its next owner finds its timers.
+    pub(super) fn shelve_if_halted(&mut self, parts: &mut Parts, id: ActorId) {
+        let room = parts.cx.config.idle_bytes() / parts.cx.config.tuning.hosts.count as u64;
+        if parts.actors.memory.halted_bytes <= room || !parts.shards.is_at_home(id) {
+            return;
+        }
+        let Some(slot) = parts.actors.get(id).filter(|it| it.only_waits_for_help()) else { return };
+        if slot.image.is_dirty() || slot.dirty_for.is_some() {
+            self.checkpoints.note_awaited(slot.weight());
+        } else {
+            discard_slots(parts.cx, vec![self.remove_slot(parts.actors, id)]);
+        }
+    }
+
     /// Takes an idle actor one step towards sleep: a bare snapshot, its upload, and out of memory.
     pub(in crate::host) fn put_to_sleep(&mut self, parts: &mut Parts, id: ActorId) {
         let Some(slot) = parts.actors.get_mut(id) else { return };
         if let Some(place) = slot.place_to_sleep(parts.cx) {
             discard_slots(parts.cx, vec![self.remove_slot(parts.actors, id)]);
-            self.log_place(parts, id, place);
+            // A stopped actor that was uploaded anew has its row from that checkpoint.
+            if place.wake != Wake::Now {
+                self.log_place(parts, id, place);
+            }
             parts.cx.counters.sleeps += 1;
         } else if slot.wake_if_asleep(parts.cx).is_some()
             && let Some(actor) = &slot.actor

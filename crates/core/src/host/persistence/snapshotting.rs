@@ -31,6 +31,11 @@ impl Storage {
             return report.draft.take().into_iter().for_each(|draft| cx.discard(draft));
         }
         let covered = slot.image.entry_bytes();
+        let runtime = report.snapshot.as_ref().map(|it| &it.runtime);
+        if let Some(runtime) = runtime.or(report.draft.as_ref().map(|(runtime, _)| runtime)) {
+            slot.usage.passing_bytes =
+                slot.actor.as_ref().and_then(|it| it.passing_bytes(runtime.len()));
+        }
         if let Some(snapshot) = report.snapshot.take() {
             (slot.snapshot_job, slot.holds_ended_state) = (SnapshotJob::None, false);
             slot.actor.iter_mut().for_each(|actor| actor.forget_ended_state());
@@ -42,7 +47,7 @@ impl Storage {
                 JobResult::Snapshot(Box::new(Written { actor: id, runtime, covered, state }))
             }));
         } else if slot.actor.as_ref().is_some_and(|it| it.halt().is_none()) {
-            slot.chores.snapshot |= slot.has_too_many_entries();
+            slot.chores.snapshot |= slot.has_too_many_entries() || slot.has_stale_snapshot();
         }
     }
 
@@ -90,6 +95,21 @@ impl Slot {
     pub(in crate::host) fn gains_by_a_snapshot(&self) -> bool {
         self.image.has_outgrown_its_place()
             && self.actor.as_ref().is_none_or(|it| it.halt().is_none())
+    }
+
+    /// Whether its snapshot is mostly deliveries, letters or timers that the actor no longer has.
+    pub(in crate::host) fn has_stale_snapshot(&self) -> bool {
+        let bytes = self.image.runtime().map_or(0, |it| it.len());
+        if bytes < LEAST_ENTRY_BYTES
+            || bytes < self.image.snapshot_bytes() / 2
+            || matches!(self.snapshot_job, SnapshotJob::Running(_))
+        {
+            return false;
+        }
+        let Some(actor) = &self.actor else { return false };
+        // The size of timers isn't known, so another node's snapshot may be full of them.
+        let had = self.usage.passing_bytes.or(actor.alarm().is_none().then_some(bytes));
+        had.zip(actor.passing_bytes(bytes)).is_some_and(|(had, has)| 2 * has < had.min(bytes))
     }
 
     fn has_too_many_entries(&self) -> bool {

@@ -1,0 +1,306 @@
+//! What stays in memory though nobody uses it: sleepers' rows and tags, tombstones, stopped actors and old answers.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use decant_core::api::actors::{ActorName, Remedy};
+use decant_core::api::operator::{Command, Reply};
+use decant_core::api::orders::{Order, OrderId};
+use decant_core::api::tags::Query;
+use decant_wire::Code;
+
+use super::releases::upgrade;
+use super::stage::{A_ROUND, SAVED, tell_balanced, tell_with, tell_with_any_hosts};
+use crate::Plan;
+use crate::agenda::SECOND;
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::{CHANGED_KIND, Deed, Occasion, RealTime, address};
+use crate::release::names_a_wait;
+use crate::world::{Host, World, is_index};
+
+const HOME: Host = 1;
+/// A node has room for about 130 sleepers with tags.
+const BUDGET: u64 = 48_000;
+const TAGGED: u32 = 440;
+
+fn with_budget(plan: &mut Plan, actors: u32, bytes: u64) {
+    (plan.actors, plan.config.budget_bytes, plan.real_time) = (actors, bytes, RealTime(0));
+}
+
+fn four_nodes_nearly_full_of_tags(plan: &mut Plan) {
+    with_budget(plan, TAGGED + 4, BUDGET);
+    (plan.nodes, plan.has_tags) = (4, true);
+}
+
+impl World {
+    fn use_each(&mut self, actors: Range<u32>) -> Verdict {
+        for actor in actors {
+            let seat = self.sit(actor)?;
+            self.stand_up(seat)?;
+        }
+        self.run_for(A_ROUND)
+    }
+
+    fn is_warned_of(&mut self, words: &str) -> Result<bool, Violation> {
+        self.ask_for_statuses()?;
+        let mut all =
+            self.running().into_iter().flat_map(|it| &self.operator.statuses[&it].warnings);
+        Ok(all.any(|it| it.contains(words)))
+    }
+
+    fn grow_by(&mut self, nodes: usize) -> Verdict {
+        for _ in 0..nodes {
+            let new = self.add_machine();
+            self.start(new);
+        }
+        self.wait_until("the new nodes don't get their shares", Self::unrest)
+    }
+
+    fn delete(&mut self, actor: u32) -> Verdict {
+        let until = self.clocks(0, 0).wall + Duration::from_secs(15);
+        let order = Order { id: OrderId(actor.into()), until };
+        let deletion = Command::Treat(ActorName::Address(address(actor)), Remedy::Delete);
+        let owner = self.owner(actor)?;
+        self.operator.shown = None;
+        self.order(owner, Command::Ordered(order, deletion.into()));
+        self.until("the answer", |world| world.operator.shown.is_some())?;
+        let answer = self.operator.shown.take();
+        ensure!(answer == Some(Ok(Reply::Done)), Progress, "a deletion gets {answer:?}");
+        self.history().note_deletion(&address(actor));
+        Ok(())
+    }
+
+    /// A tombstone with the receipt of an order is counted, but isn't awake.
+    fn awake_bytes(&mut self, host: Host) -> Result<u64, Violation> {
+        self.run_for(A_ROUND)?;
+        Ok(self.status(host)?.state_bytes)
+    }
+}
+
+#[test]
+fn a_drain_whose_sleepers_would_not_fit_is_refused_and_status_warns_beforehand() {
+    tell_balanced(four_nodes_nearly_full_of_tags, |world| {
+        world.use_each(0..TAGGED / 2)?;
+        ensure!(!world.is_warned_of("wouldn't fit")?, Undisturbed, "a false alarm");
+        world.use_each(TAGGED / 2..TAGGED)?;
+        let mut fullest = (0, 0);
+        for host in world.running() {
+            let status = world.status(host)?;
+            let has_room = !status.warnings.iter().any(|it| it.contains("lack their tags"));
+            fullest = fullest.max((status.asleep * u64::from(has_room), host));
+        }
+        world.order_drain(fullest.1, Command::Drain);
+        world.run_for(SECOND)?;
+        ensure!(world.status(fullest.1)?.drain.is_none(), Contract, "the drain was taken");
+        ensure!(world.is_warned_of("wouldn't fit")?, Contract, "no status warns");
+        world.grow_by(2)?;
+        world.order_drain(fullest.1, Command::Drain);
+        world.until_safe(fullest.1, 30 * SECOND).map(drop)
+    });
+}
+
+#[test]
+fn after_a_death_only_the_tags_that_do_not_fit_wait_for_room() {
+    for hosts in [1, 4] {
+        let adjust = |plan: &mut Plan| {
+            four_nodes_nearly_full_of_tags(plan);
+            plan.config.tuning.hosts.count = hosts;
+        };
+        tell_balanced(adjust, |world| {
+            world.use_each(0..TAGGED)?;
+            world.power_off(HOME)?;
+            world.run_for(3 * A_ROUND)?;
+            world.use_each(TAGGED - 20..TAGGED + 4)?;
+            world.delete(SAVED)?;
+            for host in world.running() {
+                let used = world.status(host)?.memory.used_bytes;
+                ensure!(used < BUDGET * 4 / 3, Contract, "the sleepers of n{host} take {used}");
+            }
+            ensure!(world.is_warned_of("lack their tags")?, Contract, "no status says so");
+            let found = world.find_all(Query::of(CHANGED_KIND).limit(500))?;
+            ensure!(found.is_none(), Queries, "a query is complete without those");
+            world.start(HOME);
+            world.grow_by(2)?;
+            world.check_the_index()?;
+            ensure!(!world.is_warned_of("lack their tags")?, Contract, "a status still says so");
+            Ok(())
+        });
+    }
+}
+
+/// One node founds the cluster, and has room for a third of the tags.
+#[test]
+fn a_restore_keeps_its_founder_within_the_budget() {
+    let adjust = |plan: &mut Plan| {
+        four_nodes_nearly_full_of_tags(plan);
+        (plan.nodes, plan.config.replicas) = (5, 5);
+    };
+    tell_balanced(adjust, |world| {
+        world.use_each(0..TAGGED)?;
+        world.begin_backup(0);
+        world.until("the backup", |world| world.backups.finished.is_some())?;
+        let manifest = world.backups.finished.take().expect("it has just ended").manifest;
+        let mut restored = world.restored_from(&manifest);
+        for _ in 0..world.plan.nodes {
+            let host = restored.add_machine();
+            restored.start(host);
+        }
+        for _ in 0..200 {
+            restored.run_for(SECOND / 50)?;
+            for host in restored.running() {
+                let used = restored.status(host)?.memory.used_bytes;
+                ensure!(used < 2 * BUDGET, Contract, "n{host} takes {used} bytes");
+            }
+        }
+        restored.wait_until("the restored cluster doesn't settle", World::unrest)?;
+        restored.wait_until("its sleepers don't get their tags", |world| {
+            let statuses = world.running().into_iter().map(|host| world.status(host));
+            let statuses = statuses.collect::<Result<Vec<_>, _>>()?;
+            let used: u64 = statuses.iter().map(|it| it.memory.used_bytes).sum();
+            Ok((used < u64::from(TAGGED) * 400).then(|| format!("they take {used} bytes")))
+        })
+    });
+}
+
+#[test]
+fn a_node_that_is_full_of_sleepers_refuses_new_actors_and_serves_the_others() {
+    const MOST: u32 = 300;
+    tell_with_any_hosts(
+        |plan| with_budget(plan, 1, 8000),
+        |world| {
+            let mut refusal = None;
+            for actor in (0..MOST * 3).step_by(3) {
+                let player = world.add_player(false);
+                let seat = world.try_to_sit(player, actor)?;
+                world.send_from(seat, Deed::Nothing)?;
+                world.until("an answer or a refusal", |world| {
+                    world.is_answered(seat) || world.closing_code(seat).is_some()
+                })?;
+                refusal = world.closing_code(seat);
+                if refusal.is_some() {
+                    break;
+                }
+                world.stand_up(seat)?;
+            }
+            ensure!(refusal == Some(Code::Limited), Contract, "the last join got {refusal:?}");
+            world.use_each(0..1)?;
+            let owner = world.owner(0)?;
+            world.await_problem(owner, "no new actor")?;
+            // The story ends with a word from an actor that doesn't exist yet.
+            world.plan.config.budget_bytes *= 2;
+            world.lose_all_memory()
+        },
+    );
+}
+
+#[test]
+fn a_sleeper_is_deleted_though_players_fill_the_budget() {
+    tell_with(
+        |plan| with_budget(plan, 4, 100_000),
+        |world| {
+            world.ask_and_let_sleep(SAVED, Deed::Nothing)?;
+            let seat = world.sit(3)?;
+            world.ask(seat, Deed::Resize(200_000))?;
+            world.delete(SAVED)?;
+            world.ask(seat, Deed::Resize(0))?;
+            world.stand_up(seat)
+        },
+    );
+}
+
+#[test]
+fn no_object_of_an_index_has_much_of_a_large_catalog() {
+    let adjust = |plan: &mut Plan| {
+        with_budget(plan, 100, BUDGET);
+        (plan.has_tags, plan.config.tuning.snapshots.longest_index) = (true, 4);
+    };
+    tell_with_any_hosts(adjust, |world| {
+        world.use_each(0..100)?;
+        let (seat, mut largest, mut most) = (world.sit(SAVED)?, 0, 0);
+        for _ in 0..200 {
+            world.ask(seat, Deed::Nothing)?;
+            world.run_for(SECOND / 20)?;
+            let indexes = world.objects.stored.iter().filter(|(key, _)| is_index(key));
+            let sizes = Vec::from_iter(indexes.map(|(_, bytes)| bytes.len()));
+            (largest, most) =
+                (sizes.iter().copied().fold(largest, usize::max), sizes.len().max(most));
+        }
+        // All rows take about 9,000 bytes.
+        ensure!(largest < 2000, Contract, "an object of an index has {largest} bytes");
+        ensure!(most < 200, Garbage, "the store has had {most} objects of indexes");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_tombstone_sleeps_with_its_receipt_and_is_forgotten_in_the_end() {
+    tell_with(
+        |plan| plan.config.max_idle_bytes = 0,
+        |world| {
+            world.place(SAVED, HOME)?;
+            world.ask_and_let_sleep(SAVED, Deed::Nothing)?;
+            world.delete(SAVED)?;
+            world.run_for(150 * SECOND)?;
+            let bytes = world.awake_bytes(HOME)?;
+            ensure!(bytes == 0, Progress, "its tombstone is in memory, with {bytes} bytes");
+            let fetches = world.status(HOME)?.counters.fetches;
+            world.run_for(700 * SECOND)?;
+            let status = world.status(HOME)?;
+            let fetches = status.counters.fetches - fetches;
+            ensure!(
+                status.tombstones == 0 && fetches == 1,
+                Progress,
+                "{fetches} fetches: {status:?}"
+            );
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn an_answer_that_was_read_leaves_its_actors_image() {
+    tell_with(
+        |plan| plan.real_time = RealTime(0),
+        |world| {
+            world.place(SAVED, HOME)?;
+            let seat = world.sit(SAVED)?;
+            world.ask(seat, Deed::Fetch(500_000))?;
+            world.run_for(2 * SECOND)?;
+            let used = world.status(HOME)?.memory.used_bytes;
+            ensure!(used < 10_000, Progress, "the actor still counts as {used} bytes");
+            Ok(())
+        },
+    );
+}
+
+/// The rooms come to four times the budget, and each has a timer that is due after the rollback.
+#[test]
+fn actors_that_wait_for_a_release_leave_their_room_to_the_others() {
+    const MATCH: u32 = 5;
+    let rooms = || (1..96).step_by(6);
+    let adjust = |plan: &mut Plan| {
+        with_budget(plan, 96, 200_000);
+        (plan.nodes, plan.keeps_version, plan.adds_rooms) = (4, false, true);
+    };
+    let timer = |ms| Deed::Later(Occasion::Timer { ms, repeats: false }, Deed::Nothing.into());
+    tell_with(adjust, |world| {
+        world.running().into_iter().try_for_each(|host| upgrade(world, host))?;
+        for actor in rooms() {
+            world.ask_and_let_sleep(
+                actor,
+                Deed::Both(Deed::Resize(50_000).into(), timer(65_000).into()),
+            )?;
+        }
+        world.go_back(SECOND)?;
+        world.run_for(2 * SECOND)?;
+        world.wait_until("the old game doesn't take over", World::unrest)?;
+        rooms().chain([MATCH]).try_for_each(|actor| world.place(actor, HOME))?;
+        world.run_for(80 * SECOND)?;
+        let status = world.status(HOME)?;
+        ensure!(status.memory.waiting == 0, Progress, "actors wait for room: {:?}", status.memory);
+        ensure!(status.problems.iter().any(|it| names_a_wait(it)), Contained, "no room is named");
+        ensure!(world.awake_bytes(HOME)? < 50_000, Progress, "their images stay in memory");
+        world.ask_and_let_sleep(MATCH, Deed::Nothing)?;
+        world.come_forward_again()
+    });
+}
