@@ -166,7 +166,8 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The floor](floor.md): what a message costs without Decant, and our ratio to that.
 - [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko. *Partly superseded.*
 - [Pekko and Restate](peers.md): one load with durable state on all three, and what made it hard to be fair.
-- [One budget of memory](budget-of-memory.md): who may wake an actor, and what a daily reset costs.
+- [One budget of memory](budget-of-memory.md): who may wake an actor, and what a daily reset costs. *Partly superseded.*
+- [What no sleep frees](lasting-memory.md): a limit for rows and tags, an index in pieces, and what may leave memory.
 - [Memory](memory.md): an idle actor, a burst of them, and an idle stream. *Partly superseded.*
 
 **How we know**

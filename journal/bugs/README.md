@@ -155,6 +155,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A log stayed untrimmed for a restarted replica that its writer couldn't reach](a-restarted-replica-kept-a-log-untrimmed.md)
 - [A long outage of the directory stopped every actor](outage-of-the-directory-stops-turns.md)
 - [A lost field hid behind one that another element gained](a-lost-field-hid-behind-a-gained-one.md)
+- [A measure of the process handed out room that was promised](a-measure-handed-out-promised-room.md)
 - [A missed handover never ended](a-missed-handover-never-ended.md)
 - [A mob that hung several handlers stalled everybody](a-mob-stalled-all-workers.md)
 - [A move and a short gap looked like a drop](a-move-and-a-short-gap-looked-like-a-drop.md)
@@ -234,6 +235,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A recovery waited for ever for the last node of the dead one's build](a-recovery-waited-for-the-last-of-a-build.md)
 - [A refused caller got a reset in a drain, and not its 403](a-refused-caller-got-a-reset-in-a-drain.md)
 - [A release could change an `Opaque` unnoticed](an-opaque-took-a-variant-for-another.md)
+- [A release that added tags ignored the budget](a-release-that-added-tags-ignored-the-budget.md)
 - [A release that dropped a kind hung its roll](a-dropped-kind-hung-its-roll.md)
 - [A removed replica counted as alive](a-removed-replica-counted-as-alive.md)
 - [A renewal behind thousands of waiting joins got its node declared dead](waiting-joins-stopped-a-node.md)
@@ -247,6 +249,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A restore copied into a folder that was unmounted](restore-into-an-unmounted-folder.md)
 - [A restore hid parked inputs, and an order for all stopped early](a-restore-hid-parked-inputs.md)
 - [A restore kept one bad read of a sound backup](bad-read-in-a-restore.md)
+- [A restore put the whole cluster's tags on one node](a-restore-put-all-tags-on-one-node.md)
 - [A restore reset its actor for a minute, and then said "refused"](a-restore-reset-its-actor-for-a-minute.md)
 - [A restore that had worked was called refused](a-restore-that-had-worked-was-called-refused.md)
 - [A restore that was begun anew restored the first backup](restore-from-another-backup.md)
@@ -393,6 +396,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An upload that was damaged on its way was taken as saved](damaged-upload.md)
 - [Answers that later turns gave escaped a player's rate](late-answers-escaped-the-rate.md)
 - [Answers that waited for room piled up, and halted their actor](waiting-answers-piled-up.md)
+- [Answers that were read stayed in the image](read-answers-stayed-in-the-image.md)
 - [Answers to calls were cut off behind their 200](a-calls-answer-was-priced-as-binary.md)
 - [Any unusable file blocked the revocation of a leaked key](revocation-blocked-by-other-files.md)
 - [Asks beyond the window waited for ever](asks-beyond-the-window-waited-for-ever.md)
@@ -426,6 +430,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Doors and fronts went dark for good when their interface was made anew](a-new-interface-left-doors-dark.md)
 - [Doors didn't even out while two nodes had lost each other](doors-stayed-uneven-across-a-cut.md)
 - [Dropping a failed turn's state ended node after node](dropping-a-state-ended-nodes.md)
+- [Each host had its own allowance of disk](each-host-had-its-own-allowance-of-disk.md)
 - [Early clients got nothing of an actor that ended before their joins](early-clients-missed-an-actors-last-words.md)
 - [Early clients had no join of their own](early-clients-had-no-join-of-their-own.md)
 - [Elements that had merged were compared each with each](merged-twins-were-compared-each-with-each.md)
@@ -445,6 +450,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Garbage stayed while some nodes lacked the directory or the store](garbage-stayed-beside-a-node-without-the-directory.md)
 - [HAProxy goes on dialling a frozen node](haproxy-dials-a-frozen-node.md)
 - [Handovers to seats used up a player's sessions](handovers-used-up-a-players-sessions.md)
+- [Halted actors stayed in memory](halted-actors-stayed-in-memory.md)
 - [Idle nodes each zeroed 8 MB just after their start](idle-nodes-zeroed-spare-files.md)
 - [In C#, a loading screen ended a new session](loading-screen.md)
 - [In TypeScript, a new token overtook the tells before it](a-token-overtook-the-tells-before-it.md)
@@ -545,6 +551,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Several plain clients made a short drain late](many-clients-made-a-short-drain-late.md)
 - [Shards didn't even out while two nodes had lost each other](shards-stayed-uneven-across-a-cut.md)
 - [Shorter heartbeats began up to 24 s late](shorter-heartbeats-began-late.md)
+- [Sleepers' tags kept every actor asleep](sleepers-tags-kept-every-actor-asleep.md)
 - [Slow objects stayed unreadable beside quick ones](quick-answers-took-the-patience-from-slow-ones.md)
 - [Small objects were merged for ever](merged-for-ever.md)
 - [Small states were replayed, and ran all of replay's risks for nothing](small-states-were-replayed.md)
@@ -604,6 +611,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Timers fired early when most clocks jumped ahead](timers-followed-a-jump-of-most-clocks.md)
 - [Timers with the same delay fired in a random order](timers-fired-in-a-random-order.md)
 - [Tombstones filled the nodes](tombstones-filled-the-nodes.md)
+- [Tombstones with receipts could not sleep](tombstones-with-receipts-could-not-sleep.md)
 - [Too many letters for one node broke its link again and again](too-many-letters.md)
 - [Turns that began together filled all disks](turns-that-began-together-filled-the-disks.md)
 - [Two bad pointers at once ended a process for good](two-faults-at-once.md)
@@ -667,3 +675,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An actor on a new node heard late of a dead client](a-new-node-heard-late-of-a-dead-client.md)
 - [No group moved to its pool while any node drained](no-group-moved-to-its-pool-in-a-drain.md)
 - [A group stayed cut while a canary had its first id](a-group-stayed-cut-beside-a-canary.md)
+- [Writing a whole index took the tags twice again](a-whole-index-doubled-the-tags.md)

@@ -17,6 +17,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("api/disk.rs", &["READ_FORMATS"]),
     ("api/front.rs", &["MAX_DOORS", "PREFIX"]),
     ("host/scheduler/mod.rs", &["SHARED_LANES"]),
+    ("host/writes.rs", &["SIZE_CLASSES"]),
     ("ids.rs", &["FIRST_ID", "IN_GROUP", "MOST_PARTS", "PARTITIONS", "PLACE_BITS"]),
     ("requests.rs", &["WHOLE"]),
     ("version.rs", &["OF_PEERS"]),

@@ -410,6 +410,10 @@ impl World {
         let excused = match why.code {
             Code::Left => open.leaving,
             Code::Ended => true,
+            // Only a story gives a node so little that its actors' rows can fill it.
+            Code::Limited => {
+                config.room_for_sleepers() < 10_000 && why.reason.contains("no memory")
+            }
             // The judge checks in the end that so much really was unconfirmed.
             Code::TooSlow => has_small_backlogs,
             Code::Denied if self.history().deed_of_joins == Some(Deed::Refuse) => true,

@@ -174,12 +174,17 @@ impl Session {
         self.closed().is_some_and(|why| !matches!(why.code, Code::Left | Code::Expired))
     }
 
-    /// Whether it is closed, and its holder may still wait for the answer to its join, however long ago that was.
-    pub(in crate::actor) fn awaits_release(&self, setup: &Setup) -> bool {
-        let holder = &self.holder.node;
+    /// Whether it was closed before any message ran, and its holder has yet to say that it knows.
+    pub(in crate::actor) fn is_unreleased(&self) -> bool {
         self.closed().is_some_and(|why| why.code != Code::Left)
             && self.ran == 0
             && !self.is_released
+    }
+
+    /// Whether it is closed, and its holder may still wait for the answer to its join, however long ago that was.
+    pub(in crate::actor) fn awaits_release(&self, setup: &Setup) -> bool {
+        let holder = &self.holder.node;
+        self.is_unreleased()
             && !setup.dead.contains(holder)
             // A node without the directory doesn't list those that have joined since.
             && (setup.members.contains(holder) || setup.keeps_closed_streams)

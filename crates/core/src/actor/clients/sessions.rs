@@ -220,11 +220,7 @@ impl Sessions {
             session.remind_holder(&self.feed, setup.sweeps_to_attach, out);
             let silent = session.silent_ms;
             if !session.is_open() {
-                // Its gateway's last word can be this much older than the end of its connection.
-                let more = if session.is_last_news_owed() { patience / 2 } else { 0 };
-                return silent <= patience + more
-                    || joining.contains(&id)
-                    || session.awaits_release(setup);
+                return is_remembered(session, setup) || joining.contains(&id);
             }
             if session.contact == Contact::Attached && silent > patience / 2 {
                 session.contact = Contact::Missed;
@@ -249,6 +245,27 @@ impl Sessions {
         }
         inputs
     }
+
+    /// Whether time alone ends them all.
+    pub(in crate::actor) fn only_wait_to_be_forgotten(&self) -> bool {
+        self.all.current().is_empty() && !self.all.values().any(Session::is_unreleased)
+    }
+
+    /// Ages those of a tombstone that has slept for so many sweeps.
+    pub(in crate::actor) fn age_closed(&mut self, setup: &Setup, sweeps: u32) {
+        self.all.retain(|_, session| {
+            session.silent_ms += if session.is_open() { 0 } else { setup.ms_of(sweeps) };
+            session.is_open() || is_remembered(session, setup)
+        });
+    }
+}
+
+/// Whether a closed session must yet be kept.
+fn is_remembered(session: &Session, setup: &Setup) -> bool {
+    let patience = setup.ms_of(setup.sweeps_to_expire);
+    // Its gateway's last word can be this much older than the end of its connection.
+    let more = if session.is_last_news_owed() { patience / 2 } else { 0 };
+    session.silent_ms <= patience + more || session.awaits_release(setup)
 }
 
 /// Whoever holds an old token must not use up the sessions of a good one.

@@ -424,6 +424,7 @@ impl Visit {
         }
         let was_halted = actor.halt().is_some();
         let rested_for = actor.is_idle().then(|| time.since(actor.runtime.time));
+        let has_mail = !self.mail.is_empty();
         for envelope in self.mail.drain(..) {
             actor.receive(setup, envelope, run.report);
         }
@@ -432,6 +433,12 @@ impl Visit {
         if has_slept_enough || (self.sweeps_slept > 0 && !setup.keeps_closed_streams) {
             actor.runtime.letters.age_closed(setup, self.sweeps_slept, time);
             actor.runtime.receipts.sweep(setup, time, terms.steady_time);
+            // A join that has waited for this visit must find its session.
+            if !has_mail && actor.has_sessions() {
+                actor.runtime.sessions.age_closed(setup, self.sweeps_slept);
+                // Without their new ages in its image, it would sleep on them for ever.
+                self.chores.snapshot |= actor.has_sessions();
+            }
         }
         let has_waited = actor.end_wait(time);
         if chores.sweep && actor.halt().is_none() {

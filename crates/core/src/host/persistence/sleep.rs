@@ -20,7 +20,9 @@ impl Slot {
         let actor = self.idle_actor().filter(|_| !self.expects_work())?;
         if !actor.is_at_rest() {
             let time = cx.clock.time().max(actor.time());
-            let due = actor.remembers_orders_until().max(Some(time + cx.config.session_timeout));
+            // A session whose client may come for its last news is kept half as long again.
+            let span = cx.config.session_timeout * (2 + u32::from(actor.has_sessions())) / 2;
+            let due = actor.remembers_orders_until().max(Some(time + span));
             let due = due.map(|it| it + WAKE_EARLY);
             let may_sleep = self.is_crowded_out() && actor.only_remembers() && !actor.is_blank();
             return may_sleep.then_some(Wake::ToForget(Sleep { due, parked: 0, time }));
