@@ -27,7 +27,7 @@ So a wait for memory ends once awake actors are idle, whatever the sleepers take
 
 **Tags give way.** Every row passes `Storage::log_place`, whether it comes from a sleep, a move, a recovery, a restore or labelling. At the limit it gets the label of a kind without tags.
 Every build already takes that for outdated: queries say that they are incomplete, and labelling reads the image once there is room. So no format changes, and a cluster that an older build has overfilled starts.
-If rows come when tags fill the limit, sleepers that are here lose theirs.
+If rows come when tags fill the limit, sleepers that are here lose theirs. A query is incomplete for one kind, so a kind with under a sixteenth of the tags keeps its own, and the others give way.
 
 **Planned work stops earlier,** at 3/8, since shares are never quite even. An import of a new actor is refused there. So is a drain, by the estimate that `max_actors` uses: ids are hashes, so every share is as full as this node's.
 Status gives the same estimate for the node and for its zone. A node whose tags already wait needs room only for its rows, or the release that brought the tags could never be rolled back.
@@ -55,6 +55,7 @@ None of those that lost was built. The figures are counted, not measured.
 ## Wrong guesses
 
 - *A tombstone needs only its receipts to sleep.* One whose last user was a client also has that closed session, which no sweep aged while the actor slept. The story showed it at once.
+- *Whichever tags come last may go.* Then a death hid 20 arenas because 60,000 matches had no room.
 - *Turns of 70 KB show the hosts' allowances.* Only entries of over 1 MB go to the log in pieces, so the first story passed without the fix.
 
 ## Still to build

@@ -4,10 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use decant_data::Map;
 
-use crate::api::tuning::memory::ROW_BYTES;
+use crate::api::tuning::memory::{PARTS_OF_FEW_TAGS, ROW_BYTES};
 use crate::api::tuning::snapshots::{ROWS_PER_GROWTH, ROWS_PER_PAGE};
 use crate::ids::{ActorId, Range};
 use crate::object_layout::{Class, Extent, Label, ObjectId, Place, Wake};
@@ -44,17 +43,25 @@ pub(crate) struct Catalog {
     classes: Classes,
 }
 
-/// The sleepers' tags, and their size.
+/// The sleepers' labels that have tags.
 #[derive(Debug, Clone, Default)]
-struct Tags(Map<u128, Bytes>, u64);
+struct Tags {
+    labels: Map<u128, Label>,
+    /// The size of each kind's tags.
+    bytes: BTreeMap<Class, u64>,
+}
 
 impl Tags {
-    fn set(&mut self, actor: ActorId, tags: Option<&Bytes>) {
-        self.1 -= self.0.get(&actor.0).map_or(0, |it| it.len() as u64);
-        self.1 += tags.map_or(0, |it| it.len() as u64);
-        match tags {
-            Some(tags) => _ = self.0.insert(actor.0, tags.clone()),
-            None => _ = self.0.remove(&actor.0),
+    fn set(&mut self, actor: ActorId, label: Option<&Label>) {
+        if let Some(old) = self.labels.get(&actor.0) {
+            *self.bytes.entry(old.class.without_rules()).or_default() -= old.tags.len() as u64;
+        }
+        match label.filter(|it| !it.tags.is_empty()) {
+            Some(new) => {
+                *self.bytes.entry(new.class.without_rules()).or_default() += new.tags.len() as u64;
+                self.labels.insert(actor.0, new.clone());
+            }
+            None => _ = self.labels.remove(&actor.0),
         }
     }
 }
@@ -122,7 +129,13 @@ impl Catalog {
     }
 
     pub(crate) fn tag_bytes(&self) -> u64 {
-        self.tags.1
+        self.tags.bytes.values().sum()
+    }
+
+    /// Whether this class's kind has so little of the tags that those of others should give way first.
+    pub(crate) fn has_few_tags_of(&self, class: Class) -> bool {
+        let bytes = self.tags.bytes.get(&class.without_rules()).copied().unwrap_or(0);
+        bytes * PARTS_OF_FEW_TAGS <= self.tag_bytes()
     }
 
     /// The beginning of `range` whose rows and tags come to about so many bytes. It has a row if the range has any.
@@ -210,7 +223,7 @@ impl Catalog {
         let object = if wake == Wake::Now { number | AWAKE } else { number };
         let object = object | place.lives.get().map_or(0, |&it| if it { LIVES } else { HAS_ENDED });
         let label = place.label.get().filter(|_| wake != Wake::Now);
-        self.tags.set(actor, label.map(|it| &it.tags).filter(|it| !it.is_empty()));
+        self.tags.set(actor, label);
         let class = place.label.get().map(|it| it.class).unwrap_or_default();
         let class = match wake {
             Wake::Now => RowClass::Awake(class.without_rules()),
@@ -295,7 +308,8 @@ impl Catalog {
         // The label was read or made under a version that has it.
         let label =
             Some(self.classes.of(row).any()).filter(|it| *it != Class::default()).map(|class| {
-                let tags = self.tags.0.get(&actor.0).cloned().unwrap_or_default();
+                let tags =
+                    self.tags.labels.get(&actor.0).map(|it| it.tags.clone()).unwrap_or_default();
                 Since::new(Version::NEWEST, Label { class, tags })
             });
         let lives = match row.object & (LIVES | HAS_ENDED) {

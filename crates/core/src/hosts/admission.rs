@@ -150,7 +150,7 @@ impl Hosts {
         let lasting = self.summary().lasting;
         let is_full = (offer.load.bytes > 0 && load.bytes > capacity.bytes)
             || match offer.purpose {
-                Purpose::Balance(_) => !lasting.has_room_for_tags(&cx.config),
+                Purpose::Balance(_) => lasting.is_full(&cx.config),
                 _ => !lasting.has_room_for_rows(&cx.config),
             };
         (is_full && !offer.is_recovery()).then_some(Objection::Full)

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Label;
+use super::{Class, Label};
 use crate::ids::NodeId;
 use crate::time::WallTime;
 use crate::version::{Since, Version};
@@ -86,8 +86,9 @@ impl Place {
         self.lives.get().copied().or(self.wake.implies_life())
     }
 
-    pub(crate) fn has_tags(&self) -> bool {
-        self.label.get().is_some_and(|it| !it.tags.is_empty())
+    /// The class of its label, if that has tags.
+    pub(crate) fn tagged_class(&self) -> Option<Class> {
+        self.label.get().filter(|it| !it.tags.is_empty()).map(|it| it.class)
     }
 
     /// Leaves the label of a kind that had no tags, so that a build with tags derives them again.

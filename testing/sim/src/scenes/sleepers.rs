@@ -113,9 +113,10 @@ fn after_a_death_only_the_tags_that_do_not_fit_wait_for_room() {
             world.run_for(3 * A_ROUND)?;
             world.use_each(TAGGED - 20..TAGGED + 4)?;
             world.delete(SAVED)?;
+            world.run_for(A_ROUND)?;
             for host in world.running() {
-                let used = world.status(host)?.memory.used_bytes;
-                ensure!(used < BUDGET * 4 / 3, Contract, "the sleepers of n{host} take {used}");
+                let used = world.status(host)?.memory.sleeper_bytes;
+                ensure!(used < BUDGET * 13 / 10, Contract, "the sleepers of n{host} take {used}");
             }
             ensure!(world.is_warned_of("lack their tags")?, Contract, "no status says so");
             let found = world.find_all(Query::of(CHANGED_KIND).limit(500))?;
@@ -127,6 +128,25 @@ fn after_a_death_only_the_tags_that_do_not_fit_wait_for_room() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_kind_with_few_tags_keeps_them_on_nodes_that_are_full_of_others() {
+    tell_balanced(four_nodes_nearly_full_of_tags, |world| {
+        for actor in (0..TAGGED * 3 / 2).filter(|it| it % 3 != 2).chain([2, 5, 8, 11, 14, 17]) {
+            let seat = world.sit(actor)?;
+            world.stand_up(seat)?;
+        }
+        world.run_for(A_ROUND)?;
+        let owner = world.owner(2)?;
+        world.power_off(owner)?;
+        world.run_for(3 * A_ROUND)?;
+        ensure!(world.is_warned_of("lack their tags")?, Contract, "no node is full");
+        let found = world.find_all(Query::of("match"))?;
+        ensure!(found.as_ref().is_some_and(|it| it.len() == 6), Queries, "it finds {found:?}");
+        world.start(owner);
+        world.grow_by(2)
+    });
 }
 
 /// One node founds the cluster, and has room for a third of the tags.

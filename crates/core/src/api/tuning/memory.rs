@@ -28,6 +28,8 @@ pub(crate) const PLANNED_PARTS: u64 = 18;
 /// in a tick.
 pub(crate) const PARTS_OF_SLACK: u64 = 64;
 pub(crate) const ROWS_PER_TICK: usize = 2048;
+/// A kind with at most one part in this many of the tags keeps its own for longer, so that its queries stay complete.
+pub(crate) const PARTS_OF_FEW_TAGS: u64 = 16;
 /// A recovery reads so many objects of an index at once. Together they have about the least budget.
 pub(crate) const INDEXES_AT_ONCE: usize = 8;
 /// What a row of the catalog counts for, with its share of a checkpoint's index, and what its timer adds.

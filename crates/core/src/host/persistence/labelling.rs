@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::host::parts::Parts;
 use crate::ids::{self, ActorId, Range};
 use crate::jobs::{Errand, Fetched, JobResult};
-use crate::object_layout::{Image, Place};
+use crate::object_layout::{Class, Image, Place};
 use crate::time::Instant;
 use crate::version::Since;
 
@@ -70,11 +70,10 @@ impl Labelling {
 
 impl Storage {
     pub(in crate::host) fn advance_labelling(&mut self, parts: &mut Parts, setup: &Arc<Setup>) {
-        let Parts { cx, log, actors, .. } = parts;
+        let Parts { cx, log, .. } = parts;
         if matches!(self.labelling.step, Step::Idle)
             && cx.is_past(self.labelling.resumes_at)
             && cx.view.version().gate::<20>().is_some()
-            && self.has_room_for_tags(cx, actors)
             && log.has_room_for_bulk()
             && !log.is_over_its_limit()
         {
@@ -98,19 +97,23 @@ impl Storage {
     }
 
     fn begin_batch(&mut self, Parts { cx, actors, shards, .. }: &mut Parts) {
-        let (it, taggings) = (&mut self.labelling, &self.index.taggings);
+        let (lasting, catalog) = (self.lasting(actors), &self.catalog);
+        let has_room =
+            |class| lasting.has_room_for_tags(&cx.config, catalog.has_few_tags_of(class));
+        let is_due = |class: &Class| self.index.taggings.is_outdated(*class) && has_room(*class);
+        let (due, it) =
+            (Vec::from_iter(catalog.sleeping_classes().filter(is_due)), &mut self.labelling);
         let Some(left) = it.left else {
-            let is_due = self.catalog.sleeping_classes().any(|class| taggings.is_outdated(class));
             let was_in_vain = matches!(std::mem::take(&mut it.counts), (1.., 0));
             it.resumes_at =
                 cx.after(if was_in_vain { LABELLING_PAUSE.1 } else { LABELLING_PAUSE.0 });
-            return it.left = is_due.then_some(Range::ALL);
+            return it.left = (!due.is_empty()).then_some(Range::ALL);
         };
         let (mut fetcher, mut bytes) = (Fetcher::new(Errand::Labels), 0);
         (it.left, it.batch) = Default::default();
         for (id, class) in self.catalog.classes(left).take(SCANNED_AT_ONCE.0) {
             it.left = ids::after(left, Some(id));
-            let is_due = class.is_some_and(|class| taggings.is_outdated(class));
+            let is_due = class.is_some_and(|class| due.contains(&class));
             if is_due && shards.is_at_home(id) && actors.get(id).is_none() {
                 let place = self.catalog.get(id).expect("it has a row");
                 bytes += u64::from(place.first.len);

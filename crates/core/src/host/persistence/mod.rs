@@ -145,7 +145,7 @@ impl Storage {
         id: ActorId,
         mut place: Place,
     ) {
-        if place.has_tags() && !self.has_room_for_tags(cx, actors) {
+        if self.lacks_room_for(cx, actors, &place) {
             place.drop_tags();
         }
         if let Some(sleep) = place.wake.sleep() {
