@@ -22,7 +22,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("requests.rs", &["WHOLE"]),
     ("version.rs", &["OF_PEERS"]),
     ("encoding.rs", &["VERSION_BYTES"]),
-    ("cold_storage/catalog.rs", &["AWAKE"]),
+    ("cold_storage/catalog.rs", &["AWAKE", "HAS_ENDED", "LIVES"]),
     ("object_layout/image.rs", &["LEDGER_OFFSET"]),
     ("object_layout/pack.rs", &["CHECKSUM_BYTES"]),
     ("allocator.rs", &["SETTINGS"]),
