@@ -42,6 +42,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A client that came back in time lost the last deliveries of a session that had been closed meanwhile](a-closed-session-was-forgotten-early.md)
 - [A client that came back with a narrower token kept its seat](a-narrowed-token-kept-a-seat.md)
 - [A client that had gone stayed present for up to a minute](the-end-of-a-connection-went-unheard.md)
+- [A client that heard only views never left a half-broken path](a-watcher-stayed-on-a-half-broken-path.md)
 - [A client that heard pushes stayed on a stalled path](a-client-that-heard-pushes-stayed-on-a-stalled-path.md)
 - [A client that read everything was closed as too slow for a burst of asks](a-burst-of-asks-was-too-slow.md)
 - [A client that read little for 90 s was reset](an-unread-client-was-reset.md)

@@ -1,6 +1,6 @@
 //! Finds the resuming clients whose path carries nothing towards this node.
 //!
-//! One that hears pushes sees no silence, and so never [probes](super::probes). But it confirms nothing either. That
+//! One that hears pushes or views sees no silence, and so never [probes](super::probes). But it confirms nothing either. That
 //! may also be a game that is suspended, which must keep its connection. So it is only asked to hand over.
 
 use std::time::Duration;
@@ -19,9 +19,10 @@ impl Gateway {
         for (_, id, channel) in channels {
             let Some(connection) = self.connections.get_mut(id) else { continue };
             let Some(state) = connection.channels.get_mut(channel) else { continue };
-            if state.received < std::mem::replace(&mut state.to_confirm, state.delivered)
-                && !std::mem::replace(&mut connection.may_be_unheard, true)
-            {
+            let mirror = state.mirror.as_mut().filter(|_| !connection.plain);
+            let owes_a_view = mirror.is_some_and(|it| it.is_overdue());
+            let owes = state.received < std::mem::replace(&mut state.to_confirm, state.delivered);
+            if (owes || owes_a_view) && !std::mem::replace(&mut connection.may_be_unheard, true) {
                 cx.act(Action::Client(*id, ClientAction::CheckOutflow));
             }
         }

@@ -39,6 +39,12 @@ pub(super) struct Mirror {
     /// Whether the view, and not the deliveries, got the last room that its channel had to catch up.
     #[serde(skip)]
     had_last_room: bool,
+    /// Whether the client is to confirm the next version however small it is, which shows that it is [heard](super::unheard).
+    #[serde(skip)]
+    asks_next: bool,
+    /// The oldest version that it owed a confirmation of at the last look for that.
+    #[serde(skip)]
+    owed: Option<Version>,
     flow: Flow,
 }
 
@@ -68,11 +74,18 @@ impl Mirror {
     fn note_written(&mut self, version: Version, weight: usize) -> bool {
         (self.written, self.flow, self.is_stale) = (version, Flow::Live, false);
         self.unasked += weight;
-        let asks = self.unasked >= CONFIRM_VIEWS_BYTES;
+        let asks = std::mem::take(&mut self.asks_next) || self.unasked >= CONFIRM_VIEWS_BYTES;
         if asks {
             self.asked.push_back((version, std::mem::take(&mut self.unasked)));
         }
         asks
+    }
+
+    /// Whether the client still owes a confirmation from the last such look.
+    pub(super) fn is_overdue(&mut self) -> bool {
+        let oldest = self.asked.front().map(|it| it.0);
+        self.asks_next = oldest.is_none();
+        std::mem::replace(&mut self.owed, oldest).is_some_and(|it| Some(it) == oldest)
     }
 
     /// Returns whether that is news.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::*;
+use crate::mail::views::{Version, ViewNews};
 
 #[test]
 fn a_leave_that_waits_for_an_acknowledgement_outlasts_its_connection() {
@@ -59,6 +60,42 @@ fn a_client_that_confirms_nothing_and_sends_no_byte_is_asked_to_hand_over() {
         }
         assert_eq!(handovers > 0, is_asked);
         assert!(it.gateway.has(Cramped::ID));
+    }
+}
+
+#[test]
+fn so_is_one_that_hears_only_views_unless_it_confirms_one_now_and_then() {
+    for confirms in [false, true] {
+        let (mut it, channel) = (Cramped::with(Config::default(), false, false), Channel(1));
+        it.resume(1);
+        it.answer_attach(0);
+        it.handle(ClientEvent::Frame(ClientFrame::Watch { channel, version: 0 }));
+        let (session, mut is_asked) = (it.connection().session.with_channel(channel), false);
+        for second in 0..125 {
+            let instant = it.cx.after(Duration::from_secs(1));
+            it.cx.begin_pass(Now { instant, ..it.cx.now });
+            let (base, version, body) = (Version(second), Version(second + 1), Bytes::new());
+            let news = News::View(ViewNews::Change { base, version, is_whole: true, body });
+            let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
+            it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+            it.gateway.tick(&mut it.cx);
+            while let Some(action) = it.cx.poll_action() {
+                let Action::Client(_, action) = action else { continue };
+                let check = Check { quiet_for: Duration::from_secs(second), ..Check::default() };
+                match action {
+                    ClientAction::CheckOutflow => it.handle(ClientEvent::Checked(check)),
+                    ClientAction::ReportWritten => it.handle(ClientEvent::Written),
+                    ClientAction::Send(DoorFrame::View { version, confirm: true, .. })
+                        if confirms =>
+                    {
+                        it.handle(ClientEvent::Frame(ClientFrame::Seen { channel, version }));
+                    }
+                    ClientAction::Send(DoorFrame::Handover { .. }) => is_asked = true,
+                    _ => {}
+                }
+            }
+        }
+        assert_eq!(is_asked, !confirms);
     }
 }
 
