@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encodeBody } from "../src/body.js";
+import { MapByValue } from "../src/typed/by-value.js";
+import { ChangeLog } from "../src/typed/changes.js";
 import { decode } from "../src/typed/codec.js";
 import { bodiesOf } from "../src/typed/kind.js";
 import { Mirror } from "../src/typed/mirror.js";
@@ -63,4 +65,10 @@ test("a mirror copies its bytes only if their length changes", () => {
 test("a later release's None is no struct", () => {
   assert.deepEqual(decode(SCALARS.empty, encodeBody({ newer: 1 })), {});
   assert.throws(() => decode(SCALARS.empty, encodeBody(null)), RangeError);
+});
+
+test("a key that each column of a table reads anew is named once", () => {
+  const [changes, map] = [new ChangeLog(), new MapByValue<object, number>()];
+  for (const id of [1, 2, 1, 2]) changes.note(map, { id }, "updated");
+  assert.deepEqual(changes.updated(map), [{ id: 1 }, { id: 2 }]);
 });

@@ -1,5 +1,7 @@
 // What one frame has changed in a mirror.
 
+import { MapByValue } from "./by-value.js";
+
 type Keyed<K> = ReadonlyMap<K, unknown> | ReadonlySet<K>;
 
 /** What has changed in a view since the last call of `onView`. Ask it about parts of that view. */
@@ -52,7 +54,10 @@ export class ChangeLog implements Changes {
   note(part: object, key: unknown, fate: Fate): void {
     this.touch(part);
     let fates = this.#fates.get(part);
-    if (!fates) this.#fates.set(part, (fates = new Map()));
+    if (!fates) {
+      fates = part instanceof MapByValue ? new MapByValue() : new Map();
+      this.#fates.set(part, fates);
+    }
     fates.set(key, fate);
   }
 
