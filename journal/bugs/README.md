@@ -7,6 +7,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A JSON client that sent a map back turned its key `None` into `Some("null")`](a-key-came-back-as-a-text.md)
 - [A JSON mirror took new bytes for a list of steps](a-json-mirror-took-bytes-for-steps.md)
 - [A Mono game crashed as it exited after closing its client](a-mono-game-crashed-as-it-exited.md)
+- [A Rust mirror could show lost turns after a rewind](a-rust-mirror-showed-lost-turns.md)
 - [A Rust mirror never went on after a view that its type couldn't hold](a-rust-mirror-never-asked-again.md)
 - [A Rust mirror stayed stale if its view came back unchanged](a-rust-mirror-stayed-stale.md)
 - [A `Blob` in a view froze TypeScript and C# clients](a-blob-froze-its-mirrors.md)
@@ -622,6 +623,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Two wrong clocks of seven took the cluster's clock along](the-few-that-were-up-set-the-clock.md)
 - [Two wrong clocks still set the cluster's time at a start](two-wrong-clocks-set-the-time.md)
 - [Two zones that had lost only each other killed each other's nodes](two-zones-killed-each-other.md)
+- [TypeScript's `changes.updated` named a key twice](changes-named-a-key-twice.md)
 - [TypeScript's `close` succeeded, and tells had not run](a-close-missed-a-new-channel.md)
 - [Values that were acknowledged, and didn't come back](values-that-do-not-come-back.md)
 - [What a player's timers broadcast is held to no rate](timers-outrun-the-log.md)

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use decant_wire::{Address, Channel, Code, Failure};
+use decant_wire::{Address, Channel, Code, Delivery, Failure};
 use rustls::ClientConfig;
 use tokio::{
     runtime,
@@ -232,7 +232,13 @@ impl Driver {
             // The caller has had the first answer, and has been told of the rewind.
             Event::Delivered { again: true, .. } => {}
             Event::Delivered { channel, delivery, .. } => {
-                if state.waiters.get_mut(&channel).is_some_and(|to| !to.deliver(delivery)) {
+                let Some(waiters) = state.waiters.get_mut(&channel) else { return };
+                if matches!(delivery, Delivery::Rewound { .. })
+                    && waiters.mirrors.iter().filter(|it| it.rewind()).count() > 0
+                {
+                    state.session.watch(channel);
+                }
+                if !waiters.deliver(delivery) {
                     state.session.leave(channel);
                 }
             }

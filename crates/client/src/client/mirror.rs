@@ -80,6 +80,10 @@ pub(super) trait Follower: Send {
     fn is_dropped(&self) -> bool;
     /// One more delivery is unread.
     fn note_delivery(&self) {}
+    /// The actor has gone back. Returns whether that takes a whole view.
+    fn rewind(&self) -> bool {
+        false
+    }
 }
 
 impl<V: Data> Follower for watch::Sender<Latest<V>> {
@@ -108,6 +112,12 @@ impl<V: Data> Follower for watch::Sender<Latest<V>> {
 
     fn is_dropped(&self) -> bool {
         self.is_closed()
+    }
+
+    /// Its caller may hear of the rewind first, and must not be given a view of the lost turns then.
+    fn rewind(&self) -> bool {
+        self.send_modify(|latest| latest.value = None);
+        true
     }
 }
 
@@ -191,9 +201,11 @@ impl<'a, V> Change<'a, V> {
 
 #[cfg(test)]
 mod tests {
-    use decant_wire::{Code, Failure};
+    use decant_wire::{Code, Delivery, Failure};
 
     use super::*;
+    use crate::client::{Client, Config, waiters::Waiters};
+    use crate::session::Event;
 
     #[test]
     fn a_change_of_a_view_that_did_not_fit_its_type_asks_for_the_whole() {
@@ -204,6 +216,20 @@ mod tests {
         assert!(!follower.follow(false, &[]), "the mirror would never go on");
         assert!(follower.follow(true, &typed::encode(&7).unwrap()));
         assert_eq!(latest.borrow().view().unwrap(), Some(&7));
+    }
+
+    #[tokio::test]
+    async fn a_view_that_nobody_has_taken_is_dropped_with_its_turns_in_a_rewind() {
+        // The test never yields, so no task of the client runs.
+        let client = Client::start(Config::new(["ws://never-dialled.invalid"], "token")).unwrap();
+        let (driver, (mut waiters, _unread)) = (client.driver(), Waiters::new());
+        let (follower, latest) = watch::channel(Latest::<u8> { value: Some(7), fault: None });
+        waiters.mirrors.push(Box::new(follower));
+        let channel = driver.join("match/1".parse().unwrap(), true, waiters).unwrap();
+        let delivery = Delivery::Rewound { ran: 0 };
+        let rewound = Event::Delivered { channel, seq: 1 << 32, delivery, again: false };
+        driver.drive(|state| driver.handle_event(state, rewound));
+        assert_eq!(latest.borrow().view().unwrap(), None);
     }
 
     #[test]
