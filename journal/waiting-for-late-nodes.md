@@ -24,7 +24,7 @@ The case has a room that broadcasts 3.5 MB/s by a timer, and a reader whose node
 | --- | --- | --- |
 | before | closed after 10 s | closed after about a minute |
 | only waiting | closed, with 1,103 of 5,060 | all 15,900 |
-| with the two rules below | all, about 8,350, in three runs of three | not run |
+| with the two rules below | all, about 8,350, in three runs of three | all 14,840 |
 
 **The wait made a burst.** The sick node handed the library over, so nobody was late any more. The timer's missed firings then ran at once, and outran the reader. They would have outrun every other listener too.
 So an actor now *catches up* for as long again as it has waited. In that time it waits for any reader that confirms 128 KiB in 1.2 s. Such waits don't lengthen the time.

@@ -45,6 +45,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A client that had gone stayed present for up to a minute](the-end-of-a-connection-went-unheard.md)
 - [A client that heard only views never left a half-broken path](a-watcher-stayed-on-a-half-broken-path.md)
 - [A client that heard pushes stayed on a stalled path](a-client-that-heard-pushes-stayed-on-a-stalled-path.md)
+- [A client that never left was told `left`](a-client-that-stayed-was-told-left.md)
 - [A client that read everything was closed as too slow for a burst of asks](a-burst-of-asks-was-too-slow.md)
 - [A client that read little for 90 s was reset](an-unread-client-was-reset.md)
 - [A client that timed its reading was never to blame](timed-reading-earned-excuses.md)

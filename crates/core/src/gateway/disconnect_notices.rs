@@ -14,6 +14,7 @@ use crate::context::partition::Context;
 use crate::ids::{ActorId, NodeId, Range, SessionId};
 use crate::mail::{Attempt, Epoch, Mail, News, Receipt, SessionMail};
 use crate::time::Instant;
+use crate::version::Since;
 
 #[derive(Debug, Default)]
 pub(super) struct DisconnectNotices {
@@ -42,7 +43,11 @@ struct DisconnectNotice {
 enum End {
     Away,
     MayBeAway,
-    Dismiss { is_denied: bool },
+    Dismiss {
+        is_denied: bool,
+    },
+    /// A `Dismiss` that is the gateway's own doing.
+    Expire,
     Halted,
 }
 
@@ -72,7 +77,8 @@ impl DisconnectNotices {
             _ if state.is_closed => return,
             // A library that misses the close repeats its join on its next connection.
             None if !connection.plain => End::Away,
-            _ => End::Dismiss { is_denied: false },
+            _ if state.leaving => End::Dismiss { is_denied: false },
+            _ => End::Expire,
         };
         // The news has an epoch to itself, between this channel's attaches and those of a later one.
         let epoch = Epoch { hops: connection.epoch.hops + 1, ..connection.epoch };
@@ -209,7 +215,13 @@ impl DisconnectNotice {
         let news = match self.end {
             End::Away => SessionMail::Away(self.epoch),
             End::MayBeAway => SessionMail::MayBeAway(self.epoch),
-            End::Dismiss { is_denied } => SessionMail::Dismiss { epoch: self.epoch, is_denied },
+            End::Dismiss { is_denied } => {
+                SessionMail::Dismiss { epoch: self.epoch, is_denied, has_expired: Since::default() }
+            }
+            End::Expire => {
+                let has_expired = Since::new(cx.outlook.version, ());
+                SessionMail::Dismiss { epoch: self.epoch, is_denied: false, has_expired }
+            }
             End::Halted => SessionMail::Halted(self.epoch),
         };
         cx.post(self.actor, Mail::Session(session, binding, news));

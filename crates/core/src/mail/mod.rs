@@ -139,6 +139,8 @@ pub(crate) enum SessionMail {
         epoch: Epoch,
         /// Whether a ban or a revoked key has ended it, and not its client.
         is_denied: bool,
+        /// Whether the holder has ended it, because it couldn't go on.
+        has_expired: Since<21, ()>,
     },
     /// The holder with this epoch has closed the channel, because the actor was halted.
     Halted(Epoch),

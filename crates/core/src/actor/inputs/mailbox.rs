@@ -480,6 +480,7 @@ impl Actor {
                 if session.is_open() && !is_outdated {
                     let why = match mail {
                         SessionMail::Dismiss { is_denied: true, .. } => shut_out(),
+                        SessionMail::Dismiss { has_expired, .. } if has_expired.get().is_some() => expired(),
                         _ => Failure::new(Code::Left, "the client left"),
                     };
                     queue.push_back(Input::Leave { session: id, why });

@@ -284,3 +284,19 @@ fn the_check_of_a_hellos_token_tells_its_expiry_from_another_subject() {
         );
     }
 }
+
+#[test]
+fn an_actor_is_not_told_that_a_client_has_left_whose_channel_its_gateway_has_closed() {
+    let mut it = Cramped::roomy();
+    it.resume_under(Recalled::Unproven(it.with_claims("old")));
+    it.answer_attach(0);
+    let has_expired = std::iter::from_fn(|| it.cx.poll_action()).find_map(|action| {
+        let Action::Send { message, .. } = action else { return None };
+        let Traffic::ToActor(envelope) = message.0 else { return None };
+        let Mail::Session(.., SessionMail::Dismiss { has_expired, .. }) = envelope.mail else {
+            return None;
+        };
+        Some(has_expired.get().is_some())
+    });
+    assert_eq!(has_expired, Some(true));
+}
