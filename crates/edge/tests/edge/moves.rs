@@ -548,12 +548,17 @@ fn a_door_waits_for_a_refused_caller_that_has_yet_to_hang_up() {
     let Some([a, b]) = two_hosts(None) else { return };
     let (mut caller, id) = a.0.call(DOOR);
     a.divert_to(&b);
+    let began = std::time::Instant::now();
     a.0.with(move |edge| edge.send(id, Kind::Http, b"no"));
     a.0.with(move |edge| edge.close(id));
     caller.read_to_end(&mut Vec::new()).unwrap();
-    caller.write_all(b"the rest of its body").unwrap();
-    assert!(matches!(a.send_batch(&b), (0, 1..)), "the door would leave");
-    a.release(&b);
+    // Its acknowledgement of the response may be delayed.
+    for _ in 0..20 {
+        thread::sleep(Duration::from_millis(10));
+        let (_, left) = a.send_batch(&b);
+        a.act(DoorAction::Thaw);
+        assert!(left > 0 || began.elapsed() >= Duration::from_secs(2), "the door would leave");
+    }
     drop(caller);
     assert_eq!(a.finish_move(&b), 0);
 }
