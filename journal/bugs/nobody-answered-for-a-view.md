@@ -27,3 +27,5 @@ Two accounts still can, and so can one beside a backend's turn or a clock that h
 **Blaming the pair was worked out, and not built.** A showing could be laid on the set of its authors, and a bar on that set would hit no room with anybody else. But three crashes turn a handler off whoever answers for them,
 and two accounts are three sets: each alone, and both. So they would still close the views. To bar every set that has a barred player would let that player turn off the views of each room that it joins.
 What is left is therefore a case of [a handler that is turned off for all](what-blame-and-pools-cannot-mend.md), and `known_issue_somebody_answers_for_a_showing_of_two_players_turns` stays.
+
+**That was [mended later](two-accounts-turned-views-off.md),** by laying such a showing on a watcher.

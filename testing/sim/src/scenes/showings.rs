@@ -9,6 +9,9 @@ use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, address};
 use crate::world::World;
 
+/// Other actors of the same kind as [`SAVED`].
+const TABLES: [u32; 4] = [100, 112, 124, 136];
+
 impl World {
     pub(super) fn sit_and_watch(&mut self, actor: u32) -> Result<Seat, Violation> {
         let seat = self.sit(actor)?;
@@ -56,16 +59,41 @@ fn a_player_answers_for_the_first_showing_after_its_actors_sleep() {
     });
 }
 
-/// To bar both would let an attacker bar its opponents.
+/// Until the third end of a node nobody answers for such a showing, since an attacker could else bar its opponents.
 #[test]
-#[should_panic(expected = "nobody answers for it")]
-fn known_issue_somebody_answers_for_a_showing_of_two_players_turns() {
+fn a_watcher_answers_for_a_showing_of_two_players_turns_once_such_have_ended_nodes() {
     tell(|world| {
-        world.sit(SAVED)?;
-        world.sit_and_watch(SAVED)?;
+        for table in &TABLES[..3] {
+            let abort = Abort { task: VIEW.into(), player: None, at: world.clocks(0, 0).wall };
+            world.land(None, abort.write(&address(*table), &[]).expect("it is new"))?;
+        }
         world.run_for(SECOND)?;
-        ensure!(world.history().behind_last_showing.is_some(), Contained, "nobody answers for it");
-        Ok(())
+        world.sit(SAVED)?;
+        let ann = world.sit_and_watch(SAVED)?;
+        world.run_for(SECOND)?;
+        ensure!(!world.is_stale(ann.player, ann.channel), Contained, "the kind's views are off");
+        world.require_author(Some(ann))?;
+        world.lift_quarantines()?;
+        world.run_for(SECOND)
+    });
+}
+
+#[test]
+fn a_barred_watcher_answers_for_no_showing_that_it_is_not_shown() {
+    tell(|world| {
+        let [eve, ann] = [world.sit(SAVED)?, world.sit(SAVED)?];
+        for (table, player) in TABLES.into_iter().zip([None, None, None, Some(name_of(eve))]) {
+            let abort = Abort { task: VIEW.into(), player, at: world.clocks(0, 0).wall };
+            world.land(None, abort.write(&address(table), &[]).expect("it is new"))?;
+        }
+        world.run_for(SECOND)?;
+        for seat in [eve, ann] {
+            world.watch_view(seat.player, seat.channel);
+            world.drive(seat.player)?;
+        }
+        world.require_author(Some(ann))?;
+        world.lift_quarantines()?;
+        world.run_for(2 * SECOND)
     });
 }
 

@@ -48,11 +48,20 @@ impl Actor {
         let logged = self.log_migrated_state(run);
         let Some(views) = &mut self.views else { return };
         let (address, setup) = (&self.runtime.address, run.runner.setup);
-        let author = views.author_of_showing(&self.runtime.author);
+        let mut author = views.author_of_showing(&self.runtime.author);
         // A bar only keeps a player from its own views. The others are still shown its turns.
         let caller = Some(author.caller()).filter(|it| setup.bar(*it, VIEW).is_none());
-        let may_run =
-            logged.and_then(|()| run.runner.admits(address, VIEW, caller.unwrap_or(Caller::Other)));
+        let mut may_run = logged
+            .clone()
+            .and_then(|()| run.runner.admits(address, VIEW, caller.unwrap_or(Caller::Other)));
+        if logged.is_ok()
+            && may_run.is_err()
+            && author.caller() == Caller::Other
+            && let Some(watcher) = views.watcher_to_answer(setup, &self.runtime.sessions)
+        {
+            author = watcher;
+            may_run = run.runner.admits(address, VIEW, author.caller());
+        }
         let maker = match (views.kind, may_run, self.state.instance()) {
             (None, ..) => {
                 Err(Failure::new(Code::Unknown, format!("a {} has no view", address.kind())))
