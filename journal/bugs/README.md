@@ -213,6 +213,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A peer's uptime could end a node](an-uptime-overflowed.md)
 - [A permit stayed behind a moved upload](a-permit-stayed-behind-a-moved-upload.md)
 - [A player could multiply its rate by the number of gateways](rates-were-per-gateway.md)
+- [A player got 600 sessions where 256 are allowed](joins-outran-the-count-of-sessions.md)
 - [A player was closed for asking for more at once than is kept for it](a-player-asked-for-more-than-is-kept.md)
 - [A player who hung up escaped its rate of answers](hang-ups-escaped-the-rate-of-answers.md)
 - [A player who sent faster than its rate of bytes was closed as too slow](closed-behind-the-rate-of-bytes.md)
@@ -270,6 +271,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A save that hung after two messages was nobody's](a-shared-save-was-nobodys.md)
 - [A seat's URL was a private address, or that of the actor's old node](a-seats-url-was-wrong.md)
 - [A second `await` left the game's thread](a-second-await-left-the-games-thread.md)
+- [A second account lifted the limit on what timers deliver](a-second-account-lifted-the-rate-of-timers.md)
 - [A second hang rewound a match, and held up drains](a-second-hang-rewound-a-match.md)
 - [A second join under the same number was told that messages had run which never did](a-second-join-got-old-acknowledgements.md)
 - [A send was told that the client had left a channel which the actor had ended](a-send-was-told-that-it-had-left.md)
@@ -617,6 +619,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Tombstones with receipts could not sleep](tombstones-with-receipts-could-not-sleep.md)
 - [Too many letters for one node broke its link again and again](too-many-letters.md)
 - [Turns that began together filled all disks](turns-that-began-together-filled-the-disks.md)
+- [Two accounts turned a kind's views off](two-accounts-turned-views-off.md)
 - [Two bad pointers at once ended a process for good](two-faults-at-once.md)
 - [Two drains waited for another node, which alone lacked the directory](drains-waited-for-a-node-without-the-directory.md)
 - [Two seconds of trouble at the last node of a build left replayed actors waiting for an operator](a-hiccup-left-actors-without-their-build.md)

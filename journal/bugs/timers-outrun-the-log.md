@@ -41,3 +41,5 @@ Sessions that weren't subscribed counted too, or the second account would only h
 A tester of the fix, a model, then slowed a duel from 300 ticks to 80, by broadcasts to nobody in another room where the opponent had left a timer; again-turns-2. And pushes and `broadcast_newest` were as free as before; again-turns-5.
 A node can't tell an accomplice who takes nothing from an opponent who takes nothing. So a rule that makes all of an actor's timers wait either lets the first lift the limit, or lets the second be stalled.
 What is left to try is to hold single timers by what they have delivered, which gives up their order.
+
+**A fourth attempt [mended it for several accounts](a-second-account-lifted-the-rate-of-timers.md).**

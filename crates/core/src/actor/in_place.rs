@@ -7,7 +7,6 @@ use super::clients::session::{Contact, Holder, Session};
 use super::clients::sessions::Sessions;
 use super::turns::turn::Input;
 use super::{Actor, Report, Setup};
-use crate::api::access::SubjectId;
 use crate::api::client::Presence;
 use crate::api::tuning::actors::AGED_IN_PLACE;
 use crate::api::tuning::turns::SMALL_BYTES;
@@ -100,12 +99,6 @@ impl Actor {
     /// Whether having been idle for long changes nothing, since a client keeps it awake and it has no instance to free.
     pub(crate) fn is_done_resting(&self) -> bool {
         !self.would_unload() && self.runtime.sessions.any_open()
-    }
-
-    /// The player of each session that counts against one.
-    pub(crate) fn players(&self) -> impl Iterator<Item = SubjectId> {
-        let open = self.runtime.sessions.all.current().values().filter(|it| it.is_open());
-        open.filter(|it| !it.rights.has_expired_token).filter_map(|it| it.player())
     }
 
     /// Whether a rest would free its instance, which it does only if that is quick to load.

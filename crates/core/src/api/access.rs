@@ -250,6 +250,11 @@ impl SubjectId {
     pub(crate) fn past_expiry(self) -> Self {
         Self(self.0 ^ 1)
     }
+
+    /// Stands for the subject at the actors where it has no session.
+    pub(crate) fn while_absent(self) -> Self {
+        Self(self.0 ^ 2)
+    }
 }
 
 /// So much of something in each period. A subject that has used none may use all of it at once.

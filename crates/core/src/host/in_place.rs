@@ -46,7 +46,7 @@ impl Host {
         let (time, steady_time) = (cx.clock.time().max(actor.time()), cx.clock.steady_time());
         let mut outputs = Vec::new();
         actor.age(&self.setup, Ageing { time, steady_time, is_idle }, &mut outputs);
-        self.rates.count_sessions(actor.players());
+        self.rates.recount(&mut slot.sessions, actor);
         slot.usage.note_pause();
         self.finish_in_place(cx, log, id, outputs);
         true

@@ -233,7 +233,8 @@ impl Host {
         if report.doubts_a_holder {
             self.newcomers.add_actor(cx, id);
         }
-        self.rates.charge(cx, &mut report);
+        let sessions = &mut self.actors.get_mut(id).expect("it is visited").sessions;
+        self.rates.charge(cx, sessions, &mut report);
         let behind = report.retained.as_mut().map(|it| std::mem::take(&mut it.holders_behind));
         let holds =
             self.actors.count_retained(&cx.config, &self.setup, &self.shards, (id, &mut report));

@@ -410,6 +410,8 @@ impl World {
         let excused = match why.code {
             Code::Left => open.leaving,
             Code::Ended => true,
+            // Only a story allows one session, and it counts these itself.
+            Code::Limited if why.reason.contains("sessions") => config.access.player.sessions == 1,
             // Only a story gives a node so little that its actors' rows can fill it.
             Code::Limited => {
                 config.room_for_sleepers() < 10_000 && why.reason.contains("no memory")

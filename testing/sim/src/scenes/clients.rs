@@ -627,10 +627,8 @@ fn what_a_players_timers_broadcast_is_logged_no_faster_than_its_rates_allow() {
     require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30, false);
 }
 
-/// They might be the clock of the other player's room.
 #[test]
-#[should_panic(expected = "its rates allow")]
-fn known_issue_two_accounts_timers_are_logged_no_faster_than_their_rates_allow() {
+fn two_accounts_timers_are_logged_no_faster_than_their_rates_allow() {
     let clock = Occasion::Timer { ms: 1000, repeats: true };
     require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30, true);
 }

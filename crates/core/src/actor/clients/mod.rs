@@ -13,6 +13,7 @@ pub(super) mod rights;
 pub(super) mod roster;
 pub(super) mod sending;
 pub(super) mod session;
+pub(super) mod session_counts;
 pub(super) mod sessions;
 mod table;
 pub(super) mod unread;

@@ -30,6 +30,9 @@ pub(in crate::actor) struct Sessions {
     /// The sessions whose [introductions](super::introductions) run before all other turns.
     #[serde(skip)]
     pub(in crate::actor) to_introduce: VecDeque<SessionId>,
+    /// Whether none has opened or closed since the node last [counted](super::session_counts) them.
+    #[serde(skip)]
+    pub(in crate::actor) are_counted: bool,
 }
 
 impl Sessions {
@@ -70,6 +73,7 @@ impl Sessions {
             let own = session.unread.own_bytes();
             let broadcasts = session.unread.bytes(&self.feed) - own;
             session.abandon(&self.feed, why, out);
+            self.are_counted = false;
             self.meter.turnover += own + broadcasts / self.all.len();
         }
     }
@@ -152,12 +156,19 @@ impl Sessions {
         }
     }
 
+    pub(in crate::actor) fn close(&mut self, id: SessionId, why: Failure, out: &mut Vec<Outgoing>) {
+        self.are_counted = false;
+        self.with(id, |it, feed| it.close(feed, why, out));
+    }
+
     pub(in crate::actor) fn close_all(&mut self, why: &Failure, out: &mut Vec<Outgoing>) {
+        self.are_counted = false;
         self.all.values_mut().for_each(|session| session.close(&self.feed, why.clone(), out));
     }
 
     /// Closes every session, and keeps nothing of it but its counters.
     pub(in crate::actor) fn erase_all(&mut self, out: &mut Vec<Outgoing>) {
+        self.are_counted = false;
         for session in self.all.values_mut() {
             session.abandon(&self.feed, Failure::new(Code::Ended, "the actor was deleted"), out);
             session.client = Client::default();

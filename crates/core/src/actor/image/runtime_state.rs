@@ -341,6 +341,7 @@ impl RuntimeState {
                 }
                 session.tell(&sessions.feed, session.attached(&sessions.feed, wishes), out);
                 sessions.all.insert(id, Box::new(session));
+                sessions.are_counted = false;
                 // The game must not hear that a session has left while that is open again.
                 self.parking.remove_all(
                     |it| matches!(it.input, Unrun::Leave { session, .. } if session == id),
@@ -429,9 +430,9 @@ impl RuntimeState {
             Output::Defer { .. } | Output::Reply => {}
             Output::Admitted(session) => self.sessions.introduce(session, sink.out),
             Output::Answer { ask, body } => self.answer_deferred(ask, || Ok(body), sink),
-            Output::Close { session, reason } => self.sessions.with(session, |it, feed| {
-                it.close(feed, Failure::new(Code::Ended, reason), sink.out);
-            }),
+            Output::Close { session, reason } => {
+                self.sessions.close(session, Failure::new(Code::Ended, reason), sink.out);
+            }
             Output::SetTimer { id, after, repeat, message } => {
                 let (after, rounding) = round_up(after);
                 let (due, originator) = (self.due_after(after), sink.originator.clone());
@@ -560,7 +561,7 @@ impl RuntimeState {
             self.answer_deferred(ask, || Err(Failure::new(never_answered().code, reason)), sink);
         }
         let why = Failure { code: Code::Denied, ..withdrawn() };
-        self.sessions.with(id, |it, feed| it.close(feed, why, sink.out));
+        self.sessions.close(id, why, sink.out);
     }
 
     /// Drops the deferred asks of a session that can get no answer any more.

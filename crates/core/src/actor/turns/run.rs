@@ -71,8 +71,10 @@ impl Run<'_, '_, '_> {
             return None;
         };
         let most = self.runner.setup.sessions_per_player;
-        if !self.terms.players.crowding.contains(&SubjectId::of(subject))
-            && !sessions.are_crowded_by(subject, most)
+        let (counts, player) = (&self.terms.players.sessions, SubjectId::of(subject));
+        // An actor that has just come here isn't in the counts yet.
+        if !sessions.are_crowded_by(subject, most)
+            && self.report.joining.try_add(counts, player, most)
         {
             return None;
         }
@@ -137,7 +139,7 @@ impl Actor {
             // Its node counts arrears after each visit, and must be able to have it wait before they fill the pool.
             let has_delivered_much = run.report.deliveries >= DELIVERIES_PER_VISIT
                 || run.report.retained.as_ref().is_some_and(|it| it.all.arrears > 0)
-                || run.report.solo.is_some_and(|(_, bytes)| bytes >= SMALL_BYTES);
+                || run.report.by_timers.bytes() >= SMALL_BYTES;
             if run.lap() >= slice_end || has_delivered_much {
                 return;
             }
@@ -293,9 +295,7 @@ impl Actor {
                 encode_into(&mut run.report.entries, &Entry::Author(author.clone()));
                 runtime.author = author;
             }
-            if let Some((player, bytes)) = runtime.price_of_firing(&input, &mut turn.outputs) {
-                run.report.solo.get_or_insert((player, 0)).1 += bytes;
-            }
+            runtime.price_firing(&input, &mut turn.outputs, &mut run.report.by_timers);
             let deliveries = deliveries_of(&turn.outputs, &runtime.sessions);
             run.report.deliveries += deliveries;
             payer.into_iter().for_each(|it| fan_out.charge(&setup.tuning, it, deliveries, run.now));

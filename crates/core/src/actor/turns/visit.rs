@@ -8,8 +8,10 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::interim::{Interim, Outlet};
+use super::loud_timers::Delivered;
 use super::run::Run;
 use super::turn::Entry;
+use crate::actor::clients::session_counts::{Attendees, Counted, SessionCounts};
 use crate::actor::clients::sessions::Sessions;
 use crate::actor::image::state::GameRunner;
 use crate::actor::{
@@ -101,8 +103,8 @@ pub(crate) struct Terms {
 pub(crate) struct Restrained {
     /// The players whose messages are postponed, because the node has run too many of them.
     pub(crate) slowed: Vec<SubjectId>,
-    /// The players whose joins are refused, because they have too many sessions on the node.
-    pub(crate) crowding: FxHashSet<SubjectId>,
+    /// Joins are refused for those who have too many.
+    pub(crate) sessions: SessionCounts,
     /// The players who may start no timer or effect, because they have too many on the node.
     pub(crate) overspent: FxHashSet<SubjectId>,
 }
@@ -183,15 +185,16 @@ pub(crate) struct Report {
     pub(in crate::actor) deliveries: usize,
     /// Whose messages and joins ran, and what those in a row came to.
     pub(crate) players: Vec<(SubjectId, Used)>,
-    /// The bytes that timers have delivered to their own player [alone](super::solo).
-    pub(crate) solo: Option<(SubjectId, usize)>,
+    pub(crate) by_timers: Delivered,
     /// What it retains for its clients, if it has measured that.
     pub(crate) retained: Option<Retained>,
     pub(crate) answered: usize,
     /// The holds for which it has turned messages away.
     pub(crate) held_by: Vec<Hold>,
-    /// After a sweep, the player of each session that counts against one.
-    pub(crate) sessions: Vec<SubjectId>,
+    /// The sessions that its joins may have opened.
+    pub(crate) joining: Counted,
+    /// The players of all open sessions, if those may have changed.
+    pub(crate) attendees: Option<Attendees>,
     /// How many joins were refused because their players have too many sessions.
     pub(crate) refused_joins: u32,
     /// If a handler ran on an actor that was idle, the time since its turn before.
@@ -465,8 +468,8 @@ impl Visit {
         let ticks =
             actor.views.is_some() && actor.runtime.next_due().is_some_and(|it| it.0 <= time);
         actor.run_turns(run, self.slice);
-        if time < actor.timers_wait_until && run.report.turns > 0 {
-            actor.hold_timers_if_solo(actor.timers_wait_until);
+        if !std::mem::replace(&mut actor.runtime.sessions.are_counted, true) {
+            run.report.attendees = Some(actor.attendees());
         }
         actor.show_views(run, ticks);
         actor.call_back_the_turned_away(setup, now, run.report);
@@ -557,7 +560,7 @@ impl Actor {
             Ageing { time: run.time, steady_time: run.terms.steady_time, is_idle: chores.rest };
         self.age(setup, ageing, &mut report.outputs);
         self.runtime.sessions.line_up_introductions();
-        report.sessions.extend(self.players());
+        self.runtime.sessions.are_counted = false;
         self.shed_slow_clients(run, chores.shed);
     }
 }

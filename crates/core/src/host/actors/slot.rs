@@ -7,7 +7,7 @@ use super::groups::Existence;
 use super::memory::Charge;
 use super::state::{Need, Obstacle, State};
 use super::usage::Usage;
-use crate::actor::{Actor, Chores, UnsavedTurns};
+use crate::actor::{Actor, Chores, Counted, UnsavedTurns};
 use crate::api::actors::{OrderedRemedy, Remedy};
 use crate::api::tuning::actors::TIME_TO_NAME_HOLDERS;
 use crate::api::tuning::mail::LONGEST_RESEND;
@@ -80,6 +80,7 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) snapshot_job: SnapshotJob,
     pub(in crate::host) usage: Usage,
     pub(in crate::host) audience: Audience,
+    pub(in crate::host) sessions: Counted,
     pub(super) account: Account,
     pub(super) charge: Charge,
 }
@@ -150,6 +151,7 @@ impl Slot {
             snapshot_job: SnapshotJob::None,
             usage: Usage::default(),
             audience: Audience::default(),
+            sessions: Counted::default(),
             account: Account::default(),
             charge: Charge::default(),
         }
