@@ -23,7 +23,7 @@ Memory is of three sorts, by what it takes to give it back.
 | Tags | They are dropped, and derived again from the image. | 5/12 of the memory, with the rows. |
 | Rows | Never, but by a deletion. | The same 5/12, at which no actor is created. |
 
-So a wait for memory ends once awake actors are idle, whatever the sleepers take. The limit and the twelfth add up to the half that the budget could reach before.
+So a wait for memory ends once awake actors are idle and their clients have left, whatever the sleepers take. The limit and the twelfth add up to the half that the budget could reach before.
 
 **Tags give way.** Every row passes `Storage::log_place`, whether it comes from a sleep, a move, a recovery, a restore or labelling. At the limit it gets the label of a kind without tags.
 Every build already takes that for outdated: queries say that they are incomplete, and labelling reads the image once there is room. So no format changes, and a cluster that an older build has overfilled starts.
@@ -58,8 +58,24 @@ None of those that lost was built. The figures are counted, not measured.
 - *Whichever tags come last may go.* Then a death hid 20 arenas because 60,000 matches had no room.
 - *Turns of 70 KB show the hosts' allowances.* Only entries of over 1 MB go to the log in pieces, so the first story passed without the fix.
 
+## On real processes
+
+One run each, on four cores of a crowded machine. The speed of an ordinary message wasn't measured; it gains a few comparisons for each visit.
+
+| case | limit, MiB | peak before | peak now |
+| --- | --- | --- | --- |
+| logins at 5,000 sleepers | 512 | 660 to 775 | 417 |
+| a drain of 68,000 tagged sleepers, which is now refused | 256 | 320 to 342 | 131 |
+| a release that tags 200,000 sleepers | 256 | killed | 135 |
+| a restore of 400,000 tagged sleepers on eight nodes | 200 | 502 | 189 |
+| a restore of 60,000 with 4 KB of tags on six nodes | 200 | 657 | 176 |
+
+240,000 deletions took 20 MiB of each budget, where 150,000 had filled it. A job ended 200,000 actors in under a minute, while players waited 0.1 s. No case was run at ten times its data.
+
 ## Still to build
 
+- **Letters that fill the budget keep their receivers asleep,** if a client keeps their writer in memory (`known_issue_letters_that_fill_the_budget_…`). They are a fourth sort of memory, which only another actor's turn gives back.
+  Leaving them out of the count, as retained deliveries are, won't do, since the measure still shows them. Their receivers need a part beyond the budget, as erasures have, and a short node must fold acknowledged letters out of images that are mostly state.
 - **A restore that gives each node its own part.** The founder still holds every row, so the largest fleet that can be restored has about 9 million sleepers for each GiB of one node, and fewer with timers. All tags beyond its limit are derived again.
   The way: a manifest names each part's ranges, and the founder writes each part into the directory as a dead node with a saved checkpoint. Recoveries then spread the parts as after a start on empty disks. Older backups lack the ranges, and keep today's way.
 - **A backup's part has one index,** which a restore reads whole, and a recovery holds all rows of its dead node. Both grow with a node and not with the fleet.

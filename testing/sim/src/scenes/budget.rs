@@ -267,3 +267,23 @@ fn a_measure_of_the_process_hands_out_no_room_that_is_promised() {
         seats.into_iter().try_for_each(|seat| world.stand_up(seat))
     });
 }
+
+/// Its client keeps the writer in memory, and its letters are in its image.
+#[test]
+#[should_panic(expected = "turns ran")]
+fn known_issue_letters_that_fill_the_budget_let_their_receivers_wake() {
+    tell_with(small_budget, |world| {
+        world.grow_at_home(ordinary(0..ACTORS / 2), |_, _| Deed::Nothing)?;
+        world.run_for(40 * SECOND)?;
+        let seat = world.sit(1)?;
+        for receiver in ordinary(6..ACTORS / 2) {
+            world.objects.down_until = world.now() + 2 * SECOND;
+            let bulk = Deed::Bulk(vec![0; 2 * BYTES as usize].into());
+            world.ask(seat, Deed::Tell(receiver, bulk.into()))?;
+        }
+        world.run_for(60 * SECOND)?;
+        let (ran, all) = (world.count_turns(is_letter), ordinary(6..ACTORS / 2).count());
+        ensure!(ran == all, Progress, "{ran} of {all} turns ran");
+        Ok(())
+    });
+}
