@@ -227,6 +227,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A query by HTTP needed a sleeping actor, and hung while the store was down](a-query-by-http-needed-a-sleeper.md)
 - [A query mixed two builds' tags, and called itself complete](a-query-mixed-two-builds-tags.md)
 - [A query showed a real-time actor as it was before its last save](a-query-missed-a-fallback.md)
+- [A query showed the tags of a migrated state that was never saved](a-query-showed-an-unsaved-migration.md)
 - [A query took any number for a cursor, and dropped one of two equal names](a-query-took-bad-input.md)
 - [A reader was closed, and lost pushes, because its node stayed slow](a-slow-node-still-cost-pushes.md)
 - [A real-time actor was rewound for ever by an effect's result](a-slow-result-rewound-for-ever.md)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::actor::{Inspection, Interim, Labelled, Report, Visit};
+use crate::actor::{Inspection, Interim, Relabelled, Report, Visit};
 use crate::api::backup::Part;
 use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
@@ -51,7 +51,7 @@ pub(crate) enum JobResult {
     Inspection(Ticket, Box<Result<Inspection, DataError>>),
     /// Whether an import's dump can be read.
     Trial(Ticket, Result<(), String>),
-    Labels(Vec<(ActorId, Labelled)>),
+    Labels(Vec<(ActorId, Relabelled)>),
     Checkpoint(Packed),
     /// The long tails of a dead node's log.
     Tails(Packed),

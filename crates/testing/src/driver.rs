@@ -280,13 +280,24 @@ impl Driver {
             for actor in actors.filter(|actor| actor.as_str() != envoy::ADDRESS) {
                 let saved = self.show(&actor).saved;
                 if !saved.is_empty() {
-                    let new = app.game.load(&actor, &saved).map_err(|why| why.to_string())?;
+                    app.game.load(&actor, &saved).map_err(|why| why.to_string())?;
                     let [before, after] = [&self.app, app].map(|it| {
                         it.game.taggings().into_iter().find(|it| it.kind == actor.kind())
                     });
-                    let old = self.app.game.load(&actor, &saved).ok().filter(|_| before == after);
-                    let tally_of = |it: Box<dyn Instance>| it.tags().map(|it| tally(&it));
-                    if before.is_some() && old.is_some_and(|old| tally_of(old) != tally_of(new)) {
+                    // A `migrate` that draws its tags has none that a release could change.
+                    let tally_in = |app: &App| {
+                        let tries = if app.game.migrates(&actor, &saved) { 32 } else { 1 };
+                        let tally_of = |it: Box<dyn Instance>| it.tags().map(|it| tally(&it));
+                        let mut all =
+                            (0..tries).map(|_| app.game.load(&actor, &saved).ok().map(tally_of));
+                        all.next()
+                            .flatten()
+                            .filter(|first| all.all(|it| it.as_ref() == Some(first)))
+                    };
+                    let differ = || {
+                        tally_in(&self.app).zip(tally_in(app)).is_some_and(|(old, new)| old != new)
+                    };
+                    if before.is_some() && before == after && differ() {
                         return Err(format!(
                             "{actor} would get other tags; raise its `TAGS_VERSION`"
                         ));

@@ -179,25 +179,34 @@ impl World {
         }
         let processes = self.machines.iter().flat_map(|it| &it.process);
         let games = BTreeSet::from_iter(processes.map(|it| 1 + u32::from(it.upgraded)));
-        KINDS.into_iter().try_for_each(|kind| {
-            self.wait_until("the index stays incomplete", |world| {
-                let (lot, turns) = (world.rng.u8(..3).to_string(), world.history().len());
-                let all = world.find_all(Query::of(kind).limit(2))?;
-                let some = world.find_all(Query::of(kind).with("lot", &lot))?;
-                let is_still = turns == world.history().len();
-                let Some((mut all, some)) = all.zip(some).filter(|_| is_still) else {
-                    return Ok(Some(kind.into()));
-                };
-                let stale = all.iter().find(|it| !games.contains(&number(it, "game")));
-                ensure!(
-                    stale.is_none(),
-                    Queries,
-                    "the tags of an earlier release have stayed: {stale:?}"
-                );
-                all.retain(|it| it.tags["lot"].contains(&lot));
-                ensure!(all == some, Queries, "lot {lot} has {all:?}, and a query finds {some:?}");
-                Ok(None)
-            })
-        })
+        // Version 20 can't keep the migrated state that a label would come from.
+        let may_stay_untagged =
+            self.plan.changes_rooms && games.contains(&2) && !self.is_upgraded();
+        KINDS.into_iter().filter(|it| *it != CHANGED_KIND || !may_stay_untagged).try_for_each(
+            |kind| {
+                self.wait_until("the index stays incomplete", |world| {
+                    let (lot, turns) = (world.rng.u8(..3).to_string(), world.history().len());
+                    let all = world.find_all(Query::of(kind).limit(2))?;
+                    let some = world.find_all(Query::of(kind).with("lot", &lot))?;
+                    let is_still = turns == world.history().len();
+                    let Some((mut all, some)) = all.zip(some).filter(|_| is_still) else {
+                        return Ok(Some(kind.into()));
+                    };
+                    let stale = all.iter().find(|it| !games.contains(&number(it, "game")));
+                    ensure!(
+                        stale.is_none(),
+                        Queries,
+                        "the tags of an earlier release have stayed: {stale:?}"
+                    );
+                    all.retain(|it| it.tags["lot"].contains(&lot));
+                    ensure!(
+                        all == some,
+                        Queries,
+                        "lot {lot} has {all:?}, and a query finds {some:?}"
+                    );
+                    Ok(None)
+                })
+            },
+        )
     }
 }

@@ -34,7 +34,7 @@ pub(crate) struct Unstored {
     pub(crate) has_seen_letters: bool,
     /// The size of the actors that wait for the checkpoint so that they can sleep.
     pub(crate) awaited_bytes: u64,
-    /// Whether other actors wait for the memory that those will free.
+    /// Whether other actors wait for the memory that those will free, or queries for their labels.
     pub(crate) is_starved: bool,
     /// When it began the oldest of the payloads that it is logging in pieces.
     pub(crate) writes_since: Option<Instant>,

@@ -1,5 +1,7 @@
 //! Tags, and the queries that find actors by them.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use decant::*;
@@ -263,5 +265,94 @@ fn a_real_time_actor_is_found_as_of_its_last_save() -> Result<(), Failure> {
     assert_eq!(keys(world, all().with("map", "mill")), saved);
     let why = world.ask_as_actor(&Match::<1, true>::at(1), Order::Play("typo".into(), Vec::new()));
     assert_eq!(why.unwrap_err().code, Code::TooLarge);
+    Ok(())
+}
+
+/// From `RELEASE` 2 on it has a cohort, which `migrate` draws. Release 3 mends what else that gives.
+#[data]
+#[derive(Default)]
+struct Card<const RELEASE: u32> {
+    cohort: u32,
+    migrated_by: u32,
+}
+
+#[data]
+struct Show;
+message!(Show, "show" => (u32, u32));
+
+impl<const RELEASE: u32> Actor for Card<RELEASE> {
+    const KIND: &str = "card";
+    const VERSION: u32 = if RELEASE == 1 { 1 } else { 2 };
+    const TAGS: &[&str] = &["cohort"];
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Show>();
+    }
+
+    fn tags(&self, tags: &mut Tags) {
+        tags.add("cohort", self.cohort);
+    }
+
+    fn migrate(saved: Saved) -> Result<Self, String> {
+        static DRAWS: AtomicU32 = AtomicU32::new(10);
+        let Self { cohort, .. } = saved.decode()?;
+        let cohort = if cohort == 0 { DRAWS.fetch_add(1, Ordering::Relaxed) } else { cohort };
+        Ok(Self { cohort, migrated_by: RELEASE })
+    }
+}
+
+impl<const RELEASE: u32> Handle<Show> for Card<RELEASE> {
+    fn handle(&mut self, _: Show, cx: &mut Context<Self>) -> (u32, u32) {
+        if RELEASE == 1 && cx.address().key() == "fixed" {
+            self.cohort = 1;
+        }
+        (self.cohort, self.migrated_by)
+    }
+}
+
+fn cards<const RELEASE: u32>() -> Game {
+    Game::new(RELEASE).actor::<Card<RELEASE>>()
+}
+
+fn cohorts(world: &World) -> BTreeMap<String, String> {
+    let found = world.find(Query::of("card"));
+    assert!(found.complete, "{found:?}");
+    found.actors.into_iter().map(|it| (it.key, it.tags["cohort"][0].clone())).collect()
+}
+
+/// Two cards sleep and one is awake, and the second release has had the time to tag them.
+fn migrated_cards() -> Result<World, Failure> {
+    let mut world = World::new(cards::<1>());
+    for (key, seconds) in [("fixed", 0), ("asleep", 200), ("awake", 0)] {
+        world.ask_as_actor(&Card::<1>::at(key), Show)?;
+        pass(&mut world, seconds);
+    }
+    world.move_to(cards::<2>()).unwrap();
+    pass(&mut world, 2);
+    Ok(world)
+}
+
+#[test]
+fn an_actor_keeps_the_tags_that_a_query_has_shown_of_its_migrated_state() -> Result<(), Failure> {
+    let faults: [fn(&mut World); 4] =
+        [|_| {}, World::crash, |it| pass(it, 200), |it| it.move_to(cards::<3>()).unwrap()];
+    for fault in faults {
+        let world = &mut migrated_cards()?;
+        let shown = cohorts(world);
+        assert_eq!(shown.len(), 3);
+        fault(world);
+        assert_eq!(cohorts(world), shown);
+        for (key, cohort) in &shown {
+            assert_eq!(world.ask_as_actor(&Card::<2>::at(key), Show)?.0.to_string(), *cohort);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn tags_of_a_migrated_state_keep_no_mended_migration_out() -> Result<(), Failure> {
+    let world = &mut migrated_cards()?;
+    world.move_to(cards::<3>()).unwrap();
+    assert_eq!(world.ask_as_actor(&Card::<3>::at("fixed"), Show)?, (1, 3));
     Ok(())
 }

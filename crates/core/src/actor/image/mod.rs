@@ -7,6 +7,7 @@ pub(super) mod fallback;
 pub(crate) mod format8;
 pub(super) mod inspection;
 pub(super) mod interruption;
+pub(super) mod migrated;
 pub(super) mod restore;
 pub(super) mod room;
 pub(super) mod runtime_state;

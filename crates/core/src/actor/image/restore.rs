@@ -122,6 +122,7 @@ impl Actor {
             Entry::AsksInDoubt => self.runtime.doubt_deferred_asks(),
             Entry::Obeyed(order) => self.runtime.receipts.orders.push(order),
             Entry::Overdue(timer, since) => self.runtime.backdate(timer, since),
+            Entry::Migrated(_, migrated) => self.runtime.set_migrated(migrated),
             Entry::Obsolete => {}
             Entry::Holder(id, holder) => self.runtime.sessions.with(id, |it, _| it.holder = holder),
             Entry::Bearer(id, bearer) => {

@@ -99,6 +99,7 @@ pub(crate) struct RuntimeState {
     /// The asks that a later turn is to answer, each with its deadline.
     deferred: BTreeMap<AskId, Box<(Due, Asker)>>,
     pub(in crate::actor) parking: Parking,
+    pub(in crate::actor) migrated: Since<21, Box<super::migrated::Migrated>>,
     /// These are stored apart. See [`Self::encode`].
     #[serde(skip)]
     pub(in crate::actor) receipts: Receipts,
@@ -188,6 +189,7 @@ impl RuntimeState {
             holds_ended_state: false,
             deferred: BTreeMap::new(),
             parking: Parking::default(),
+            migrated: Since::default(),
             receipts: Receipts::default(),
             author: Author::Unknown,
             last_call: None,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use decant_wire::{Address, Code, Failure};
 
+use super::migrated::Migrated;
 use super::saved::{Draft, Saved};
 use super::tags::StateTags;
 use crate::actor::Setup;
@@ -171,6 +172,8 @@ pub(in crate::actor) struct State {
     /// The length of its last patch, as a guess at the next one's.
     pub(in crate::actor) patch_bytes: usize,
     pub(super) tags: StateTags,
+    /// What a load falls back on if `migrate` gives other tags.
+    migrated: Option<Box<Migrated>>,
     unloaded: Unloaded,
     halt: Option<Box<Halt>>,
 }
@@ -192,6 +195,7 @@ impl State {
             most_bytes,
             patch_bytes: 0,
             tags: StateTags::default(),
+            migrated: None,
             unloaded,
             halt: None,
         }
@@ -336,7 +340,35 @@ impl State {
         let saved = self.saved.insert(Saved::new(saved.fold(&*runner.setup.game)?));
         self.instance = Some(load_saved(runner, address, saved)?);
         self.is_in_step = !migrates;
+        if migrates && runner.setup.taggings.of(address.kind()).is_some() {
+            self.tag_migrated(runner, address)?;
+        }
         Ok(())
+    }
+
+    /// Derives the tags of a state that `migrate` has just given, which must be those of the one that is kept.
+    fn tag_migrated(&mut self, runner: &mut GameRunner, address: &Address) -> Result<(), Halt> {
+        let instance = self.instance.as_ref().expect("it was just loaded");
+        let mut tags =
+            runner.run(address, LOAD, || instance.tags()).map_err(|why| why.reason).flatten();
+        if let Some(kept) = self.migrated.clone().filter(|it| tags.as_deref() != Ok(&it.tags)) {
+            self.unload();
+            self.instance = Some(load_saved(runner, address, &Saved::new(kept.state))?);
+            tags = Ok(kept.tags.into());
+        }
+        self.tags.set_of_migrated(tags);
+        Ok(())
+    }
+
+    /// Has each load give a state with the tags of this one.
+    pub(super) fn keep_to(&mut self, kept: Option<&Migrated>) {
+        let differs =
+            |it: &Migrated| !matches!(&self.tags.derived, Some(Ok(tags)) if *tags == it.tags);
+        if self.tags.is_of_migrated && kept.is_some_and(differs) {
+            self.unload();
+            self.tags = StateTags::default();
+        }
+        self.migrated = kept.cloned().map(Box::new);
     }
 
     /// Goes on from a clone that has turns which the log lacks.

@@ -1,4 +1,4 @@
-//! Deriving an actor's tags. They follow from its state, and so are never logged.
+//! Deriving an actor's tags. They follow from its state, and so are logged only with a [migrated](super::migrated) one.
 //!
 //! A visit reports a new label only once all turns that it shows are among the visit's entries. So the host's
 //! index keeps step with its log.
@@ -6,13 +6,13 @@
 use decant_wire::{Code, Failure};
 
 use super::state::GameRunner;
-use crate::actor::{Actor, Setup};
-use crate::api::errors::DataError;
+use crate::actor::{Actor, Setup, fold_image};
 use crate::api::game::{Instance, catching};
 use crate::api::warning::Warning;
 use crate::api::work::Worker;
 use crate::encoding::Rope;
 use crate::object_layout::{Label, Snapshot};
+use crate::version::{Gate, Version};
 
 /// A state's tags as bytes, or why it has none.
 pub(super) type Derived = Result<Vec<u8>, String>;
@@ -23,6 +23,8 @@ pub(super) struct StateTags {
     /// Absent until they are derived.
     pub(super) derived: Option<Derived>,
     is_reported: bool,
+    /// Whether that state has come from `migrate`, and no turn has followed.
+    pub(super) is_of_migrated: bool,
 }
 
 impl StateTags {
@@ -32,8 +34,18 @@ impl StateTags {
 
     pub(super) fn set(&mut self, new: Derived) {
         if self.derived.as_ref() != Some(&new) {
-            *self = Self { derived: Some(new), is_reported: false };
+            (self.derived, self.is_reported) = (Some(new), false);
         }
+        self.is_of_migrated = false;
+    }
+
+    pub(super) fn set_of_migrated(&mut self, new: Derived) {
+        self.set(new);
+        self.is_of_migrated = true;
+    }
+
+    pub(super) fn are_of_migrated(&self) -> bool {
+        self.is_of_migrated && self.are_good()
     }
 
     /// Derives them after turns, which fail if they have spoiled them. But a release may have done that, and
@@ -59,11 +71,16 @@ impl Actor {
 
     /// Whether its label is unknown until a visit that may write to the log.
     pub(crate) fn owes_label(&self) -> bool {
-        !self.fallback.is_empty()
+        !self.fallback.is_empty() || (!self.state.tags.is_reported && self.must_log_migrated())
     }
 
     /// Its label, if that may have changed and no turn is unsaved. That of unsaved turns is kept with them.
-    pub(in crate::actor) fn take_label(&mut self, runner: &mut GameRunner) -> Option<Labelled> {
+    /// It has `entries` if it may write to the log.
+    pub(in crate::actor) fn take_label(
+        &mut self,
+        runner: &mut GameRunner,
+        entries: Option<(Gate<21>, &mut Vec<u8>)>,
+    ) -> Option<Labelled> {
         if self.state.tags.is_reported {
             return None;
         }
@@ -71,6 +88,12 @@ impl Actor {
         let is_wanted = exists && self.has_new_tags(setup);
         if is_wanted {
             self.state.load_for_tags(runner, &self.runtime.address);
+        }
+        self.runtime.drop_old_migrated();
+        if self.must_log_migrated() {
+            let is_saved = self.unsaved.as_ref().is_none_or(|it| !it.has_turns());
+            let (gate, entries) = entries.filter(|_| is_saved && self.fallback.is_empty())?;
+            self.log_migrated(runner, gate, entries);
         }
         let derived = self.state.tags.derived.as_ref().filter(|_| is_wanted);
         let why = derived.and_then(|it| it.as_ref().err()).filter(|_| self.halt().is_none());
@@ -87,18 +110,27 @@ impl Actor {
     }
 }
 
-/// The label of a sleeper with this image.
+/// A sleeper's label, and the snapshot that must replace its image before that counts.
+pub(crate) type Relabelled = (Labelled, Option<Snapshot>);
+
+/// There is none if it would need a migrated state, which this version can't keep.
 pub(crate) fn label_of(
     setup: &Setup,
     worker: &mut dyn Worker,
-    image: &(Snapshot, Rope),
-) -> Result<Labelled, DataError> {
+    (image, version): (&(Snapshot, Rope), Version),
+) -> Option<Relabelled> {
     let runner = &mut GameRunner::new(setup, worker);
-    let mut copy = Actor::restore(runner, image)?;
+    let mut copy = Actor::restore(runner, image).ok()?;
     runner.life = Some(copy.life());
     runner.worker.note_life(copy.life());
-    let labelled = copy.take_label(runner).expect("a copy has reported nothing");
+    let mut entries = Vec::new();
+    let labelled = copy.take_label(runner, version.gate().map(|it| (it, &mut entries)));
     copy.state.unload();
     copy.state.drop_unloaded(runner, &copy.runtime.address);
-    Ok(labelled)
+    let snapshot = (!entries.is_empty()).then(|| {
+        let mut image = image.clone();
+        image.1.push(entries.into());
+        fold_image(setup, runner.worker, &image)
+    });
+    Some((labelled?, snapshot.transpose().ok()?))
 }

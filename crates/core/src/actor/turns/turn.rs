@@ -177,6 +177,8 @@ pub(crate) enum Entry<'a> {
         #[serde(with = "serde_bytes")]
         runtime: &'a [u8],
     },
+    /// The [`migrated`](crate::actor::image::migrated) state that its label is of, if any.
+    Migrated(crate::version::Gate<21>, Option<Box<crate::actor::image::migrated::Migrated>>),
     /// Only from format 8: a change to the state, as a [`delta`](crate::actor::image::delta).
     #[serde(skip)]
     Delta(&'a [u8]),

@@ -293,6 +293,7 @@ impl Visit {
                 actor
             }
         };
+        actor.heed_migrated(runner.setup);
         runner.life = Some(actor.life());
         runner.worker.note_life(actor.life());
         actor.state.most_bytes = actor.state.most_bytes.min(self.image_bytes);
@@ -484,7 +485,8 @@ impl Visit {
 
     /// Does the chores that follow all turns.
     fn finish(&self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
-        report.label = actor.take_label(runner);
+        let gate = self.lease.and(self.terms.version.gate());
+        report.label = actor.take_label(runner, gate.map(|it| (it, &mut report.entries)));
         report.runtime = self.chores.summarize.then(|| actor.encode_runtime_state());
         if self.chores.snapshot
             && actor.has_all_its_turns()
@@ -537,6 +539,7 @@ impl Actor {
 
     pub(in crate::actor) fn encode_runtime_state(&mut self) -> Bytes {
         self.runtime.sessions.trim_feed();
+        self.runtime.drop_old_migrated();
         self.runtime.encode()
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Checkpoints {
     awaited_bytes: u64,
     /// The rows that the index's renewal has yet to get.
     unrenewed: Option<Range>,
+    /// Whether queries are incomplete until then.
+    pub(super) is_hurried: bool,
     step: Step,
 }
 
@@ -88,7 +90,8 @@ impl Storage {
             has_images: !dirty.is_empty(),
             has_seen_letters,
             awaited_bytes,
-            is_starved: awaited_bytes > 0 && self.is_starved(cx, actors),
+            is_starved: awaited_bytes > 0
+                && (self.checkpoints.is_hurried || self.is_starved(cx, actors)),
             writes_since: None,
         }
     }
@@ -108,6 +111,7 @@ impl Storage {
         let it = &mut self.checkpoints;
         assert!(matches!(it.step, Step::Idle), "checkpoint {} isn't finished", it.number);
         (it.number, it.version, it.awaited_bytes) = (it.number + 1, cx.view.version(), 0);
+        it.is_hurried = false;
         let has_images = !it.dirty.is_empty();
         if has_images {
             it.step = Step::Capturing { left: std::mem::take(&mut it.dirty), items: Vec::new() };

@@ -31,7 +31,7 @@ use crate::context::{Budget, Context};
 use crate::ids::{ActorId, Range};
 use crate::jobs::Errand;
 use crate::log::Record;
-use crate::object_layout::{Place, Taggings, Wake};
+use crate::object_layout::{Class, Label, Place, Taggings, Wake};
 
 pub(crate) struct Storage {
     catalog: Catalog,
@@ -131,7 +131,10 @@ impl Storage {
                 .for_each(|it| cx.warn(*it));
             slot.label = Some(label);
         }
-        if slot.actor.as_ref().is_some_and(|it| it.owes_label()) {
+        if let Some(actor) = slot.actor.as_ref().filter(|it| it.owes_label()) {
+            // It must hold up no query for another kind, even if it falls asleep like this.
+            let class = Class::of(actor.address().kind());
+            slot.label.get_or_insert(Label { class, tags: Default::default() });
             self.index.doubt(id, slot.label.as_ref());
         } else if slot.followed.is_empty() {
             self.index.end_doubt(id);
