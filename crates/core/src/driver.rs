@@ -17,7 +17,9 @@ use std::time::Duration;
 use decant_wire::{Address, Message};
 
 use crate::api::observed::Trace;
-use crate::api::{backup, client, directory, disk, door, front, objects, operator, trust, work};
+use crate::api::{
+    backup, client, directory, disk, door, front, link_credit, objects, operator, trust, work,
+};
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId, Range};
 pub use crate::jobs::{Done, Job};
 pub use crate::peer::PeerMessage;
@@ -40,6 +42,10 @@ pub enum Event {
     /// From now on the links to these nodes have much mail waiting, and are working it off. A driver
     /// needn't say.
     SlowLinks(Vec<NodeId>),
+    /// The link to this node had no room for a letter or a client's mail.
+    TurnedAway { link: NodeId, message: PeerMessage },
+    /// Answers [`Action::CheckRoom`].
+    RoomChecked { link: NodeId, room: link_credit::Room },
     /// The directory changed or answered.
     Directory(directory::DirectoryEvent),
     /// The disk finished something.
@@ -111,6 +117,8 @@ pub enum Action {
     /// This node is silent or late. Say with [`Event::LinkChecked`] whether its machine acknowledges packets. A driver
     /// whose links are never cut needn't.
     CheckLink(NodeId),
+    /// The link to this node has [turned mail away](Event::TurnedAway). Answer with [`Event::RoomChecked`].
+    CheckRoom(NodeId),
     /// Run a transaction on the directory.
     Directory(directory::TxnId, directory::Txn),
     /// Report when the view has caught up with the directory as it is now.

@@ -15,6 +15,7 @@ pub mod version;
 mod actor;
 mod backup;
 mod cache;
+mod callbacks;
 mod checkpoints;
 mod cluster;
 mod cold_storage;

@@ -165,6 +165,7 @@ impl Partition {
             }
             Instruction::Died(nodes) => cx.dead.extend(nodes),
             Instruction::Congested(owner) => gateway.note_congestion(cx, owner),
+            Instruction::CallBack(sessions) => gateway.call_back(cx, &sessions),
             Instruction::HasRoom => gateway.serve_line(cx),
             Instruction::Digested(round, others) => gateway.spare_attaches(round, &others),
             Instruction::Question(number, question) => self.answer(number, *question),

@@ -20,6 +20,7 @@ const LAYERS: &[&[&str]] = &[
         "health",
         "liveness",
         "detours",
+        "callbacks",
         "relays",
         "directory_updates",
         "cold_storage",

@@ -2,10 +2,19 @@
 //!
 //! The receiver states a *limit* on the cost of all the mail that the connection has ever carried: what it has
 //! handled, and a window more. Mail beyond that waits at its sender, which holds up the actors that deliver much
-//! and drops what will be sent again. All other messages need no credit, so a node that is behind can read its
+//! and drops what will be sent again once it has room. All other messages need no credit, so a node that is behind can read its
 //! links to the end, and no link's backlog takes the room of another's.
 
 use super::tuning::credit::{LINK_GRANT_BYTES, LINKS_TO_FILL_POOL};
+
+/// How many more bytes of mail a link would let wait, before it drops some.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Room {
+    /// Of actors' letters.
+    pub for_letters: usize,
+    /// Of clients' messages, joins and attaches.
+    pub for_clients: usize,
+}
 
 /// The sender's side. A new connection has no credit.
 #[derive(Debug, Default)]

@@ -150,6 +150,19 @@ impl Gateway {
         self.reroute_some(cx);
     }
 
+    /// Has the channels ask their actors what those lack, of which mail was dropped.
+    pub(crate) fn call_back(&mut self, cx: &mut Context, channels: &[SessionId]) {
+        for session in channels {
+            if let Some(id) = self.by_session.get(&session.with_channel(Channel(0)))
+                && let Some(connection) = self.connections.get_mut(id)
+                && let Some(state) = connection.channels.get_mut(&session.channel())
+                && state.is_waiting()
+            {
+                state.probe(cx, connection.epoch);
+            }
+        }
+    }
+
     /// Reroutes all channels to the actors in `range` at once.
     pub(super) fn reroute(&mut self, cx: &mut Context, range: Range) {
         self.reroute_within(cx, range, Duration::ZERO);

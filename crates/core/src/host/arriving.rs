@@ -178,6 +178,7 @@ impl Host {
         mut queue: Queue,
     ) {
         cx.routes.learn(record.into());
+        queue.call_back(cx);
         for envelope in queue.take() {
             let is_awaited = envelope.mail.is_for_a_client();
             self.receive_own(cx, log, envelope, is_awaited);

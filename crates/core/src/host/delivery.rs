@@ -65,6 +65,7 @@ impl Host {
         if self.actors.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;
         }
+        self.waiting_writers.note_arrival(cx, id);
         let slot = self.actors.get_mut(id)?;
         if slot.is_made_by_a_call && matches!(envelope.mail, Mail::Join { .. }) {
             let refusal =
@@ -123,10 +124,7 @@ impl Host {
                 return false;
             }
             Mail::Views(_) => return false,
-            // It waits at its writer, which sends it again.
-            mail if !self.storage.has_place_in_line(cx, &self.actors, Need::of(mail)) => {
-                return false;
-            }
+            _ if !self.takes_into_line(cx, envelope) => return false,
             _ if !is_in_vain && self.storage.wake(&mut self.actors, id) => {}
             // Nothing else bounds the batch of a log that can't commit. Its sender will repeat it.
             Mail::Join { .. } | Mail::Letter { .. } if !log.has_room() && !log.has_lease(cx) => {

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use super::Journal;
 use crate::api::tuning::turns::QUEUE_BYTES;
+use crate::callbacks;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::log::{ChunkNumber, Copier};
+use crate::mail::turned_away::{Callback, TurnedAway};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::Traffic;
 use crate::time::Instant;
@@ -49,13 +51,35 @@ pub(super) enum Gate {
 pub(crate) struct Queue {
     envelopes: Vec<Envelope>,
     bytes: usize,
+    /// Most queues never fill, and each actor has one.
+    turned_away: Option<Box<TurnedAway>>,
 }
 
 impl Queue {
-    pub(crate) fn push(&mut self, envelope: Envelope) {
-        if self.bytes < QUEUE_BYTES || !envelope.mail.is_kept_by_its_sender() {
+    pub(super) fn push(&mut self, envelope: Envelope) {
+        if self.has_room_for(&envelope) {
             self.bytes += envelope.weight();
             self.envelopes.push(envelope);
+        }
+    }
+
+    /// The same behind a fence, where no credit bounds it. The sender of what it drops is [called back](Self::call_back).
+    pub(crate) fn hold(&mut self, cx: &Context, envelope: Envelope) {
+        if self.has_room_for(&envelope) {
+            self.push(envelope);
+        } else if let Some(call) = Callback::of(cx.view.address_key(), &envelope) {
+            let places = TurnedAway::places(&cx.config, cx.config.tuning.hosts.count);
+            self.turned_away.get_or_insert_default().add(call, places);
+        }
+    }
+
+    fn has_room_for(&self, envelope: &Envelope) -> bool {
+        self.bytes < QUEUE_BYTES || !envelope.mail.is_kept_by_its_sender()
+    }
+
+    pub(super) fn call_back(&mut self, cx: &mut Context) {
+        if let Some(mut line) = self.turned_away.take() {
+            callbacks::send(cx, line.pop_within(usize::MAX));
         }
     }
 
@@ -190,7 +214,7 @@ impl Shard {
                 *copy = 0;
             }
         }
-        queue.push(envelope);
+        queue.hold(cx, envelope);
         None
     }
 

@@ -174,7 +174,7 @@ impl HostPartition {
         {
             cx.send(envelope.via, Traffic::Load(LoadMessage::Behind));
         }
-        let stray = host.receive(cx, journal, envelope).and_then(|it| handoffs.receive(it));
+        let stray = host.receive(cx, journal, envelope).and_then(|it| handoffs.receive(cx, it));
         let Some(stray) = stray else { return };
         cx.redirect(&stray);
         // Nobody would send this again. Each hop is by a newer route, so it can't go in circles.

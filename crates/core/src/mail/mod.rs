@@ -4,6 +4,7 @@ mod originator;
 pub(crate) mod resend;
 mod stamp;
 pub(crate) mod standstills;
+pub(crate) mod turned_away;
 pub(crate) mod views;
 pub(crate) mod waits;
 

@@ -116,6 +116,9 @@ impl Node {
             Traffic::Announcement(Announcement::Echoed(round)) => {
                 hosts.order(cx, HostOrder::Echoed(from, round))
             }
+            Traffic::Announcement(Announcement::HasRoom(_, sessions)) => {
+                self.partitions.tell_all(Instruction::CallBack(sessions))
+            }
             Traffic::Announcement(Announcement::Waiting(shards)) => {
                 for (actor, used) in shards {
                     let Some(route) = cx.routes.get(actor) else { continue };

@@ -55,6 +55,8 @@ pub(crate) enum Instruction {
     Died(Vec<NodeId>),
     /// This owner has said that it is behind.
     Congested(NodeId),
+    /// Mail of these sessions was dropped, and may be sent again now.
+    CallBack(Vec<SessionId>),
     Digested(Round, Vec<usize>),
     /// The pool of output has room for one of its connections that wait.
     HasRoom,

@@ -344,14 +344,15 @@ fn more_letters_than_a_link_may_hold_do_not_break_it() {
     a.link(&b);
     run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
     let letter = "x".repeat(1 << 20);
-    for _ in 0..=MAX_OUTPUT_BYTES / letter.len() {
-        b.peers.send(a.id, Lane::IfThereIsRoom, &letter, Instant::now());
-    }
+    let is_taken = |_: &usize| b.peers.offer(a.id, Lane::IfThereIsRoom, &letter, Instant::now());
+    let taken = (0..=MAX_OUTPUT_BYTES / letter.len()).filter(is_taken).count();
+    assert_eq!((taken, b.peers.room(a.id).for_letters), (ROOM_FOR_LETTERS / letter.len(), 0));
     b.peers.send(a.id, Lane::Slow, &"last".to_owned(), Instant::now());
     let last = Message(b.id, "last".into());
     run(&mut a, &mut b, |a, _| a.heard.last() == Some(&last));
     let links = a.heard.iter().filter(|it| matches!(it, Up(_))).count();
     assert_eq!((links, a.heard.len() - 2), (1, ROOM_FOR_LETTERS / letter.len()));
+    assert_eq!(b.peers.room(a.id).for_letters, ROOM_FOR_LETTERS);
 }
 
 #[test]
@@ -366,7 +367,7 @@ fn a_link_that_is_behind_takes_only_so_much_from_clients_and_small_messages_last
         // Other mail takes none of it.
         (0..30).for_each(|_| b.peers.send(a.id, Lane::Slow, &large, Instant::now()));
         for text in [&large; 100].into_iter().chain([&small]) {
-            b.peers.send(a.id, Lane::FromClient(text.len()), text, Instant::now());
+            b.peers.offer(a.id, Lane::FromClient(text.len()), text, Instant::now());
         }
         let last = Message(b.id, small.clone());
         run(&mut a, &mut b, |a, _| a.heard.last() == Some(&last));

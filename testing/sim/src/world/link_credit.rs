@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use decant_core::api::link_credit::{Credit, Grant, window};
+use decant_core::api::link_credit::{Credit, Grant, Room, window};
 use decant_core::driver::PeerMessage;
 
 use crate::agenda::Micros;
@@ -39,6 +39,11 @@ impl LinkCredit {
         let (held, window) = (self.held_from_clients, window(pool_bytes, 1));
         let lacks_room = |weight: usize| held > window && held + 4 * weight > 6 * window;
         message.weight_from_client().is_some_and(lacks_room)
+    }
+
+    pub(super) fn room(&self, pool_bytes: usize) -> Room {
+        let for_clients = (6 * window(pool_bytes, 1)).saturating_sub(self.held_from_clients);
+        Room { for_letters: usize::MAX, for_clients }
     }
 
     pub(super) fn hold(&mut self, now: Micros, message: PeerMessage) {

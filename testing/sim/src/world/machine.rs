@@ -467,6 +467,7 @@ impl World {
             Action::RefuseClients => _ = self.refusing.insert(id),
             Action::OpenEntrance => _ = self.refusing.remove(&id),
             Action::ExpectLoss(_) => {}
+            Action::CheckRoom(link) => self.check_room(id, link),
             Action::CheckLink(node) => {
                 let is_acknowledged =
                     self.host_of(node).is_some_and(|it| !self.are_parted(host, it));

@@ -181,10 +181,19 @@ impl World {
         self.totals.count("mail that waited for credit", u64::from(credit.held_since().is_some()));
         let is_dropped = credit.drops(&message, pool_bytes);
         self.totals.count("clients' mail that a link dropped", u64::from(is_dropped));
-        if !is_dropped {
+        if is_dropped {
+            self.post(self.hosts[&from], Event::TurnedAway { link: to, message });
+        } else {
             credit.hold(now, message);
         }
         self.spend_credit(from, to);
+    }
+
+    pub(super) fn check_room(&mut self, from: NodeId, link: NodeId) {
+        let (pipe, empty) = (self.network.pipes.get(&(from, link)), LinkCredit::default());
+        let pool_bytes = self.plan.link_pool_bytes.expect("no other link drops mail");
+        let room = pipe.map_or(&empty, |it| &it.credit).room(pool_bytes);
+        self.post(self.hosts[&from], Event::RoomChecked { link, room });
     }
 
     /// Sends the mail that there is credit for. Like a real link, this one breaks before its mail is too old.

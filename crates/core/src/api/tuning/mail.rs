@@ -15,6 +15,10 @@ pub(crate) const MOST_TICKS_TO_RESEND: u32 = 40;
 pub(crate) const LONGEST_RESEND: Duration = TICK.saturating_mul(MOST_TICKS_TO_RESEND);
 /// How many of a node's senders may resend in a tick, on average. A late node lets fewer.
 pub(crate) const RESENDS_PER_TICK: u32 = 16;
+/// What a node may use to remember the senders that it has turned away for one reason, where memory is ample.
+pub(crate) const TURNED_AWAY_BYTES: usize = 64 << 20;
+/// A sleeper's place in line is kept for this long after its writer was called back.
+pub(crate) const PLACE_KEPT_FOR: Duration = TICK.saturating_mul(TICKS_TO_RESEND);
 /// A node whose mail has waited for this long says so, and tells its watchers again as often.
 pub(crate) const TICKS_BETWEEN_CALLS: u32 = 3;
 /// It tells an owner of the same shard again after this long, which is well within the time that a call counts for.

@@ -150,16 +150,19 @@ impl Storage {
         (self.free_bytes(cx, actors, Need::Job) / PARTS_TO_KEEP).max(LEAST_KEPT_BYTES)
     }
 
-    /// Whether one more actor may wait for this need. Its slot takes memory outside the budget.
-    pub(in crate::host) fn has_place_in_line(
+    /// How many more actors may wait for this need. Its slot takes memory outside the budget.
+    pub(in crate::host) fn places_in_line(
         &self,
         cx: &Context,
         actors: &Actors,
         need: Need,
-    ) -> bool {
+    ) -> usize {
+        if !need.is_background() {
+            return usize::MAX;
+        }
         let waiting = (self.admission.lines[need as usize].len() + actors.memory.unborn) as u64;
         let places = cx.config.budget_part() / 2 / SLOT_BYTES;
-        !need.is_background() || waiting <= actors.shares.waiting.of(places)
+        (actors.shares.waiting.of(places) + 1).saturating_sub(waiting) as usize
     }
 
     /// Whether another sleeper's timer may ring.

@@ -1,0 +1,72 @@
+//! Mail that finds no room waits at its sender, which is called back as soon as there is some. Probes alone would
+//! bring 160 messages a second.
+
+use std::ops::Range;
+
+use super::stage::{SAVED, tell_with};
+use crate::Plan;
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Input, Verdict, ensure};
+use crate::game::{Deed, Occasion};
+use crate::world::World;
+
+const ACTORS: u32 = 6000;
+
+fn crowd(plan: &mut Plan) {
+    (plan.nodes, plan.actors) = (3, ACTORS);
+}
+
+/// The actors that are saved after each turn and need no first message, among these.
+fn ordinary(range: Range<u32>) -> Vec<u32> {
+    range.filter(|actor| actor % 6 == 1).collect()
+}
+
+fn tell_all(actors: &[u32]) -> Deed {
+    match actors {
+        [one] => Deed::Tell(*one, Deed::Nothing.into()),
+        _ => {
+            let (first, second) = actors.split_at(actors.len() / 2);
+            Deed::Both(tell_all(first).into(), tell_all(second).into())
+        }
+    }
+}
+
+impl World {
+    fn expect_letters(&mut self, count: usize, within: Micros) -> Verdict {
+        self.run_for(within)?;
+        let ran = self.history().count_turns(|it| matches!(it.input, Input::Letter { .. }));
+        ensure!(ran >= count, Progress, "{ran} of {count} letters have run");
+        Ok(())
+    }
+}
+
+#[test]
+fn letters_for_more_actors_than_may_wait_for_memory_come_again_as_places_free_up() {
+    let short_line = |plan: &mut Plan| {
+        crowd(plan);
+        plan.config.budget_bytes = 3 << 20;
+    };
+    tell_with(short_line, |world| {
+        let (seat, receivers) = (world.sit(SAVED)?, ordinary(6..ACTORS));
+        // A player's letters count as its own for some steps, and these must not.
+        let later =
+            |deed, _| Deed::Later(Occasion::Timer { ms: 1, repeats: false }, Box::new(deed));
+        world.ask(seat, (0..10).fold(tell_all(&receivers), later))?;
+        world.expect_letters(receivers.len(), SECOND)
+    });
+}
+
+#[test]
+fn messages_that_a_link_has_dropped_come_again_as_soon_as_it_has_room() {
+    let narrow_links = |plan: &mut Plan| (plan.nodes, plan.link_pool_bytes) = (3, Some(512 << 10));
+    tell_with(narrow_links, |world| {
+        world.place(SAVED, 1)?;
+        let seats = (0..700).map(|_| world.sit_at(0, SAVED)).collect::<Result<Vec<_>, _>>()?;
+        world.congest_link(0, 1, 300 * MILLISECOND);
+        seats.iter().try_for_each(|it| world.send_from(*it, Deed::Bulk(vec![0; 1000].into())))?;
+        world.run_for(SECOND)?;
+        let waiting = seats.iter().filter(|it| !world.is_answered(**it)).count();
+        ensure!(waiting == 0, Progress, "{waiting} players still wait");
+        Ok(())
+    });
+}
