@@ -181,7 +181,7 @@ impl Context {
         (!self.tick.skips_senders).then_some(self.tick.skipped + 1)
     }
 
-    /// See the node's [`should_resend`](super::Context::should_resend). The control loop looks into the silence.
+    /// See the node's [own](super::Context::should_resend_after). The control loop looks into the silence.
     pub(crate) fn should_resend(
         &mut self,
         actor: ActorId,

@@ -10,6 +10,7 @@
 //! they are, and a receiver that may have forgotten their stream since then parks them for an operator.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use decant_wire::Address;
@@ -59,6 +60,14 @@ pub(crate) struct LetterRoom {
     /// The room at the `laggards`, which hold more than their share of the node's pool.
     pub(crate) least: usize,
     pub(crate) laggards: Vec<ActorId>,
+}
+
+/// A look at some of a writer's streams.
+pub(crate) struct Walk {
+    /// The stream to go on with, unless the last look has reached the end.
+    pub(crate) next: Option<(ActorId, StreamId)>,
+    /// How many more may be looked at.
+    pub(crate) steps: usize,
 }
 
 /// Who sends, and where its mail goes.
@@ -384,10 +393,17 @@ impl Letters {
     pub(in crate::actor) fn probe(
         &mut self,
         post: &mut Post,
+        walk: &mut Walk,
         mut is_due: impl FnMut(ActorId, &mut u32) -> bool,
     ) {
-        for (&id, outlet) in self.outlets.iter_mut().filter(|(_, it)| !it.unacked.is_empty()) {
-            if is_due(id.0, &mut outlet.stalled_ticks) {
+        let first = walk.next.take().map_or(Bound::Unbounded, Bound::Included);
+        for (&id, outlet) in self.outlets.range_mut((first, Bound::Unbounded)) {
+            if walk.steps == 0 {
+                walk.next = Some(id);
+                return;
+            }
+            walk.steps -= 1;
+            if !outlet.unacked.is_empty() && is_due(id.0, &mut outlet.stalled_ticks) {
                 match outlet.in_flight.0 {
                     0 => outlet.send(post, id),
                     _ => outlet.send_newest(post, id, true),
@@ -622,6 +638,25 @@ mod tests {
         went_back.skip_to(1000);
         assert_eq!(exchange(&mut went_back, receiver, &["c", "d"]), ["c", "d"]);
         assert_eq!(went_back.unacked_bytes, 0);
+    }
+
+    #[test]
+    fn a_walk_over_many_streams_goes_on_where_it_has_stopped() {
+        let (me, out, mut writer) =
+            (&"room/1".parse().unwrap(), &mut Vec::new(), Letters::default());
+        let post = &mut post(me, out);
+        for number in 0..5 {
+            let (to, letter) =
+                (format!("hero/{number}"), (Content::Goodbye, Originator::default()));
+            writer.write(post, to.parse().unwrap(), letter, &mut fastrand::Rng::with_seed(number));
+        }
+        let (mut walk, mut seen) = (Walk { next: None, steps: 0 }, BTreeSet::new());
+        let counts = [(); 3].map(|()| {
+            walk.steps = 2;
+            writer.probe(post, &mut walk, |to, _| !seen.insert(to));
+            seen.len()
+        });
+        assert_eq!((counts, walk.next), ([2, 4, 5], None));
     }
 
     #[test]

@@ -15,6 +15,8 @@ pub(crate) const MOST_TICKS_TO_RESEND: u32 = 40;
 pub(crate) const LONGEST_RESEND: Duration = TICK.saturating_mul(MOST_TICKS_TO_RESEND);
 /// How many of a node's senders may resend in a tick, on average. A late node lets fewer.
 pub(crate) const RESENDS_PER_TICK: u32 = 16;
+/// At how many of its actors' streams of letters a host looks in a tick. If more wait, they take turns.
+pub(crate) const LOOKS_PER_TICK: usize = 1024;
 /// What a node may use to remember the senders that it has turned away for one reason, where memory is ample.
 pub(crate) const TURNED_AWAY_BYTES: usize = 64 << 20;
 /// A sleeper's place in line is kept for this long after its writer was called back.
