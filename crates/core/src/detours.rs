@@ -22,6 +22,8 @@ use crate::peer::{PeerMessage, Traffic};
 pub(crate) fn tick(cx: &mut Context) {
     let now = cx.now.instant;
     cx.paths.poll_silent(now).into_iter().for_each(|node| cx.check_path(node));
+    let dead = Vec::from_iter(cx.paths.windows.keys().copied().filter(|it| cx.view.is_dead(*it)));
+    dead.iter().for_each(|node| _ = cx.paths.windows.remove(node));
     let mut thirds = None;
     for node in Vec::from_iter(cx.paths.doubts.keys().copied()) {
         let doubt = &cx.paths.doubts[&node];

@@ -16,4 +16,5 @@ pub(crate) mod seating;
 pub(crate) mod shares;
 pub(crate) mod upgrade;
 pub(crate) mod view;
+pub(crate) mod windows;
 pub(crate) mod writes;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::windows::Window;
 use crate::api::tuning::detours::{
     DETOUR_LASTS, NO_WAY_FOR, SILENCE_DESPITE_TCP, SILENCE_TO_DOUBT,
 };
@@ -72,6 +73,8 @@ pub(crate) struct Paths {
     ways: FxHashMap<NodeId, Ways>,
     /// The peers to or from which messages may have been lost, since a way has changed.
     pub(crate) resets: BTreeSet<NodeId>,
+    /// One for each peer that has been sent deliveries by a detour.
+    pub(crate) windows: BTreeMap<NodeId, Window>,
 }
 
 impl Paths {
@@ -124,6 +127,12 @@ impl Paths {
     /// Whether the peer is reached through a third node, and not directly.
     pub(crate) fn has_detour(&self, to: NodeId, now: Instant) -> bool {
         self.doubts.get(&to).is_some_and(|it| it.working_detour(now).is_some())
+    }
+
+    /// The peers whose detours are working off many deliveries. One that no longer answers must hold up nobody.
+    pub(crate) fn slow_detours(&self, now: Instant) -> impl Iterator<Item = NodeId> {
+        let shut = self.windows.iter().filter(|(_, it)| it.is_shut()).map(|(node, _)| *node);
+        shut.filter(move |it| self.has_detour(*it, now))
     }
 
     /// Whether the peer answers no knock by any way. A new doubt says nothing, since one lost packet raises it.

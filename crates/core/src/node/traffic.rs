@@ -3,6 +3,7 @@
 use super::Node;
 use crate::api::directory::DirectoryEvent;
 use crate::cluster::routes::Change;
+use crate::cluster::windows::Window;
 use crate::cold_storage::delegates;
 use crate::detours;
 use crate::hosts::HostOrder;
@@ -19,6 +20,13 @@ use crate::peer::search::SearchMessage;
 use crate::peer::store::{GarbageMessage, GarbageQuestion};
 use crate::peer::{Announcement, PeerMessage, Traffic};
 use crate::time::Instant;
+
+/// The nodes that are slow to take deliveries, as the hosts were last told.
+#[derive(Default)]
+pub(super) struct SlowWays {
+    pub(super) links: Vec<NodeId>,
+    detours: Vec<NodeId>,
+}
 
 impl Node {
     /// Handles a message from the link to `peer`, which may be a third node between two others.
@@ -39,6 +47,7 @@ impl Node {
     pub(super) fn repeat_what_may_be_lost(&mut self) {
         let cx = &mut self.cx;
         while let Some(node) = cx.paths.resets.pop_first() {
+            cx.paths.windows.entry(node).and_modify(Window::reset);
             if !cx.view.is_dead(node) {
                 cx.routes.link_reset(node);
                 self.relays.link_up(cx, node);
@@ -48,6 +57,20 @@ impl Node {
                 self.searches.link_reset(cx, node);
             }
         }
+    }
+
+    /// Tells the hosts if a detour's window has shut or opened.
+    pub(super) fn follow_slow_detours(&mut self) {
+        let slow = Vec::from_iter(self.cx.paths.slow_detours(self.cx.now.instant));
+        if slow != self.slow.detours {
+            self.slow.detours = slow;
+            self.tell_of_slow_ways();
+        }
+    }
+
+    pub(super) fn tell_of_slow_ways(&mut self) {
+        let SlowWays { links, detours } = &self.slow;
+        self.hosts.order(&mut self.cx, HostOrder::SlowLinks([&links[..], detours].concat()));
     }
 
     /// Handles what the node sent to itself, and resends along the routes that have changed.
@@ -113,9 +136,12 @@ impl Node {
                 let echoed = Traffic::Announcement(Announcement::Echoed(round));
                 self.partitions.ask(Question::Reached, Sequel::Send(from, echoed))
             }
-            Traffic::Announcement(Announcement::Echoed(round)) => {
-                hosts.order(cx, HostOrder::Echoed(from, round))
-            }
+            Traffic::Announcement(Announcement::Echoed(round)) => match round.mark() {
+                Some(mark) => {
+                    cx.paths.windows.get_mut(&from).into_iter().for_each(|it| it.confirm(mark))
+                }
+                None => hosts.order(cx, HostOrder::Echoed(from, round)),
+            },
             Traffic::Announcement(Announcement::HasRoom(_, sessions)) => {
                 self.partitions.tell_all(Instruction::CallBack(sessions))
             }

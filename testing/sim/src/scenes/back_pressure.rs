@@ -32,9 +32,13 @@ fn tell_all(actors: &[u32]) -> Deed {
 }
 
 impl World {
+    fn letters_run(&self) -> usize {
+        self.history().count_turns(|it| matches!(it.input, Input::Letter { .. }))
+    }
+
     fn expect_letters(&mut self, count: usize, within: Micros) -> Verdict {
         self.run_for(within)?;
-        let ran = self.history().count_turns(|it| matches!(it.input, Input::Letter { .. }));
+        let ran = self.letters_run();
         ensure!(ran >= count, Progress, "{ran} of {count} letters have run");
         Ok(())
     }
@@ -67,6 +71,33 @@ fn messages_that_a_link_has_dropped_come_again_as_soon_as_it_has_room() {
         world.run_for(SECOND)?;
         let waiting = seats.iter().filter(|it| !world.is_answered(**it)).count();
         ensure!(waiting == 0, Progress, "{waiting} players still wait");
+        Ok(())
+    });
+}
+
+/// Eight rooms are asked for 8 MB of broadcasts. Their players' node is reached by a detour, and takes no mail for a while.
+#[test]
+fn rooms_wait_for_the_last_receiver_of_a_detour() {
+    tell_with(crowd, |world| {
+        let (owner, gateway, rooms) = (0, 1, ordinary(6..54));
+        rooms.iter().chain([&SAVED]).try_for_each(|room| world.place(*room, owner))?;
+        let speaker = world.sit_at(owner, SAVED)?;
+        let seats =
+            rooms.iter().map(|it| world.sit_at(gateway, *it)).collect::<Result<Vec<_>, _>>()?;
+        world.cut_for_good(&[(owner, gateway), (gateway, owner)]);
+        world.ask(seats[0], Deed::Nothing)?;
+        world.run_for(3 * SECOND)?;
+
+        world.put_off_mail(gateway, 2 * SECOND);
+        let shout = || Box::new(Deed::Shout(2500));
+        let burst = (1..20).fold(shout(), |all, _| Deed::Both(all, shout()).into());
+        for room in rooms.iter().cycle().take(160) {
+            world.ask(speaker, Deed::Tell(*room, burst.clone()))?;
+        }
+        let ran = world.letters_run();
+        ensure!(ran < 80, Contract, "{ran} bursts have run, though none has arrived");
+        world.expect_letters(160, 3 * SECOND)?;
+        world.cut_for_good(&[]);
         Ok(())
     });
 }

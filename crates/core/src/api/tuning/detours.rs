@@ -22,3 +22,7 @@ pub(crate) const DETOUR_LASTS: Duration = secs(1);
 /// Mail that has found no way for this long is a problem. A peer for which there has been none for
 /// as long is no longer tried.
 pub(crate) const NO_WAY_FOR: Duration = secs(10);
+/// While more than this of deliveries is on its way over a detour, the actors that deliver much over it wait.
+pub(crate) const DETOUR_WINDOW_BYTES: u64 = 2 << 20;
+/// Their receiver confirms them in steps of this much.
+pub(crate) const BYTES_BETWEEN_MARKS: u64 = DETOUR_WINDOW_BYTES / 8;
