@@ -66,6 +66,7 @@ impl Hosts {
             committed,
             inputs,
             given_at,
+            mail_bytes: member.backlog.given,
             brings_turns: false,
             is_recalled: false,
         }
@@ -171,7 +172,7 @@ impl Hosts {
 
     /// The log gets the host's records before anybody reads the host's reports.
     fn take_batch(&mut self, cx: &mut Context, log: &mut Log, batch: Batch) {
-        let Batch { host, mut deeds, pages, summary, patients } = batch;
+        let Batch { host, mut deeds, pages, summary, patients, mail_bytes } = batch;
         // Mail for a shard that has left goes to the first host, which must know where it went.
         for route in std::mem::take(&mut deeds.routes) {
             cx.routes.learn(route);
@@ -189,6 +190,7 @@ impl Hosts {
             member.uncommitted.add(cx, log, number, &mut chunk);
         }
         member.outputs.add(pages.held);
+        member.backlog.note_taken(mail_bytes);
         (member.reported.summary, member.reported.patients) = (summary, patients);
         has_written.then(|| self.follow_log(cx, log));
         pages.reports.into_iter().for_each(|report| self.take_report(cx, log, host, report));

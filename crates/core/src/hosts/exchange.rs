@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::vec::Drain;
 
+use super::backlog::bytes_to_report;
 use super::partition::{HostOrder, HostPartition, Input};
 use crate::api::operator::MemoryAudit;
 use crate::api::tuning::mail::PREFETCHED_EVENTS;
@@ -24,6 +25,8 @@ pub struct Orders {
     pub(super) committed: ChunkNumber,
     pub(super) inputs: Chunks<Input>,
     pub(super) given_at: Instant,
+    /// The [count](super::backlog) of all its mail so far, with these inputs.
+    pub(super) mail_bytes: u64,
     /// Whether the loop takes it that turns will follow from them.
     pub(super) brings_turns: bool,
     pub(super) is_recalled: bool,
@@ -36,6 +39,8 @@ pub struct Batch {
     pub(super) pages: Pages,
     pub(super) summary: Summary,
     pub(super) patients: Patients,
+    /// That of the last orders that it has obeyed.
+    pub(super) mail_bytes: u64,
 }
 
 /// A host's end of the exchange.
@@ -44,6 +49,9 @@ pub(super) struct Outbox {
     batches: VecDeque<Batch>,
     /// What the loop takes the summary to be, unless it is owed a batch in any case.
     told: Option<Summary>,
+    /// How much mail it has taken, and how much of that the loop has been told of.
+    mail_bytes: u64,
+    told_mail_bytes: u64,
     pub(super) is_recalled: bool,
 }
 
@@ -64,6 +72,7 @@ impl HostPartition {
         self.outbox.is_recalled = orders.is_recalled;
         self.outbox.told.iter_mut().for_each(|it| it.expects_turns |= orders.brings_turns);
         orders.inputs.empty_into(|chunk| self.take_all(chunk));
+        self.outbox.mail_bytes = orders.mail_bytes;
         orders.inputs
     }
 
@@ -121,6 +130,7 @@ impl HostPartition {
         if self.outbox.batches.is_empty()
             && (self.journal.has_pages()
                 || self.cx.has_deeds()
+                || self.outbox.mail_bytes > self.outbox.told_mail_bytes + bytes_to_report(&self.cx)
                 || self.outbox.told != Some(self.summarize()))
         {
             self.end_batch();
@@ -130,12 +140,14 @@ impl HostPartition {
 
     fn end_batch(&mut self) {
         let summary = *self.outbox.told.insert(self.summarize());
+        self.outbox.told_mail_bytes = self.outbox.mail_bytes;
         self.outbox.batches.push_back(Batch {
             host: self.cx.host,
             deeds: self.cx.take_deeds(),
             pages: self.journal.take_pages(),
             summary,
             patients: self.host.patients(),
+            mail_bytes: self.outbox.mail_bytes,
         });
     }
 

@@ -6,6 +6,7 @@
 //! `storage` and `digests` are the work that all hosts share.
 
 mod admission;
+mod backlog;
 mod digests;
 mod driving;
 mod exchange;
@@ -113,6 +114,7 @@ impl Hosts {
         self.outdate_briefings();
         self.order(cx, HostOrder::Tick(saves_all));
         self.hear(cx, log);
+        self.members.iter_mut().for_each(|it| it.backlog.tick(cx));
         self.checkpoints.forget_retired(cx, log, self.shards.values().all(Shard::is_idle));
         self.renounced.retain(|_, it| it.is_needed(cx));
         self.shorten_departed(cx);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::Hosts;
+use super::backlog::Backlog;
 use super::exchange::Batch;
 use super::outputs::Outputs;
 use super::partition::{HostOrder, HostPartition, Input};
@@ -29,6 +30,7 @@ pub(super) struct Member {
     pub(super) told: Option<Conditions>,
     pub(super) told_log: LogStatus,
     pub(super) told_committed: ChunkNumber,
+    pub(super) backlog: Backlog,
     /// Those that have yet to be taken in.
     pub(super) batches: VecDeque<Batch>,
     /// Whether it has cut, and the log lacks the record of that checkpoint.
@@ -72,7 +74,11 @@ impl Member {
 
 impl Hosts {
     pub(crate) fn receive(&mut self, cx: &mut Context, envelope: Envelope) {
-        self.give(cx, self.host_of(envelope.to), Input::Mail(envelope));
+        let host = self.host_of(envelope.to);
+        let member = &mut self.members[host.index()];
+        if member.at_home().is_some() || member.backlog.admits(cx, &envelope) {
+            self.give(cx, host, Input::Mail(envelope));
+        }
     }
 
     pub(crate) fn take_result(&mut self, cx: &mut Context, job: JobId, result: JobResult) {

@@ -13,3 +13,6 @@ variable! {
 pub(crate) const GRAINS_PER_HOST: f64 = 4.0;
 /// Among how many locks the players' debts are divided, at most.
 pub(crate) const MOST_LOTS: usize = 32;
+
+/// While this much mail waits for a lent host's thread, further messages and letters wait at their senders.
+pub(crate) const UNTAKEN_MAIL_BYTES: usize = 8 << 20;
