@@ -82,6 +82,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A delta took quadratic time when a state shrank](shrinking-state.md)
 - [A delta was applied to another state than it was made from](a-delta-met-another-state.md)
 - [A dependency's feature of `serde_json` turned numbers into objects](a-feature-turned-numbers-into-objects.md)
+- [A detour had no back-pressure](a-detour-had-no-back-pressure.md)
 - [A dial to a silent seat held a resume up](a-dial-to-a-silent-seat-held-a-resume-up.md)
 - [A discarded visit made a connected client look away](attach-in-a-discarded-visit.md)
 - [A disk that lacked its newest file passed for sound](a-disk-lacked-its-newest-file.md)
@@ -435,6 +436,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Disks that were all slow stopped a cluster, also after the load had gone](slow-disks-stopped-a-cluster.md)
 - [Doors and fronts went dark for good when their interface was made anew](a-new-interface-left-doors-dark.md)
 - [Doors didn't even out while two nodes had lost each other](doors-stayed-uneven-across-a-cut.md)
+- [Dropped mail came again at 160 messages a second](dropped-mail-came-again-slowly.md)
 - [Dropping a failed turn's state ended node after node](dropping-a-state-ended-nodes.md)
 - [Each host had its own allowance of disk](each-host-had-its-own-allowance-of-disk.md)
 - [Early clients got nothing of an actor that ended before their joins](early-clients-missed-an-actors-last-words.md)
@@ -475,6 +477,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Libraries never left two nodes that were cut off together](two-cut-off-nodes-kept-their-clients.md)
 - [Mail between two nodes that had lost only each other waited for ever](two-nodes-cut.md)
 - [Mail for a node that had died long ago kept a roll from beginning](mail-for-a-forgotten-node.md)
+- [Many actors that waited for one receiver took every node's loop](waiting-writers-took-the-loop.md)
 - [Many deletions at once skipped `on_delete`](many-deletions-skipped-their-last-turns.md)
 - [Many recoveries at once starved their own cluster](recoveries-starved-their-cluster.md)
 - [Mirrors merged and dropped rows once a map's key had gained a field](a-mirror-merged-rows-after-a-release.md)
@@ -591,6 +594,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [The last node of a build was called safe while another node still loaded its actors](a-drain-did-not-wait-for-a-slow-owner.md)
 - [The libraries left a live node whose thread for clients was slow](slow-clients-thread.md)
 - [The loss of a build's only node left its replayed actors waiting](a-lone-build-left-actors-waiting.md)
+- [The mail for a lent host had no bound](a-lent-hosts-mail-had-no-bound.md)
 - [The new rules for tokens ended channels in ordinary renewals](void-messages-closed-channels-in-ordinary-renewals.md)
 - [The pings between output harmed plain clients](pings-between-output-harmed-plain-clients.md)
 - [The reason of a refusal had no limit](a-refusal-had-no-size-limit.md)

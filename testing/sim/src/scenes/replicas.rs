@@ -340,7 +340,7 @@ enum Lack {
 const RECEIVER: u32 = 3;
 
 impl World {
-    fn letters_run(&self) -> usize {
+    pub(super) fn letters_run(&self) -> usize {
         self.history().count_turns(|turn| matches!(turn.input, Input::Letter { .. }))
     }
 }
