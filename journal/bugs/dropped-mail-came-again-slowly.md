@@ -8,6 +8,6 @@
 
 **The fix.** Each of them notes the sender, and [calls it back](../back-pressure.md) when it has room. An actor that comes in for a player's letter calls all who wait for it.
 
-**The tests.** `letters_for_more_actors_than_may_wait_for_memory_come_again_as_places_free_up` and `messages_that_a_link_has_dropped_come_again_as_soon_as_it_has_room`, in `scenes/back_pressure.rs`. Each has a mutant.
+**The tests.** `letters_for_more_sleepers_than_may_wait_for_memory_come_again_as_places_free_up` and `messages_that_a_link_has_dropped_come_again_as_soon_as_it_has_room`, in `scenes/back_pressure.rs`. Each has a mutant.
 
 **The cost.** Version 21 has a new message, `HasRoom`. Until the upgrade is finished, only writers are called back, and no gateways. A sender that waits takes about 160 bytes outside the budget, up to 64 MiB for each sort of line.

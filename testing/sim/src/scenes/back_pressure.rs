@@ -45,7 +45,7 @@ impl World {
 }
 
 #[test]
-fn letters_for_more_actors_than_may_wait_for_memory_come_again_as_places_free_up() {
+fn letters_for_more_sleepers_than_may_wait_for_memory_come_again_as_places_free_up() {
     let short_line = |plan: &mut Plan| {
         (plan.nodes, plan.actors, plan.config.budget_bytes) = (3, ACTORS, 400_000);
     };
@@ -54,8 +54,12 @@ fn letters_for_more_actors_than_may_wait_for_memory_come_again_as_places_free_up
         // A player's letters count as its own for some steps, and these must not.
         let later =
             |deed, _| Deed::Later(Occasion::Timer { ms: 1, repeats: false }, Box::new(deed));
-        world.ask(seat, (0..10).fold(tell_all(&receivers), later))?;
-        world.expect_letters(receivers.len(), BEFORE_A_PROBE)
+        // The first round makes the receivers, which then go to sleep.
+        let order = (0..10).fold(tell_all(&receivers), later);
+        world.ask(seat, order.clone())?;
+        world.run_for(10 * SECOND)?;
+        world.ask(seat, order)?;
+        world.expect_letters(2 * receivers.len(), BEFORE_A_PROBE)
     });
 }
 
