@@ -19,6 +19,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("host/scheduler/mod.rs", &["SHARED_LANES"]),
     ("host/writes.rs", &["SIZE_CLASSES"]),
     ("ids.rs", &["FIRST_ID", "IN_GROUP", "MOST_PARTS", "PARTITIONS", "PLACE_BITS"]),
+    ("peer/mod.rs", &["OF_MARKS"]),
     ("requests.rs", &["WHOLE"]),
     ("version.rs", &["OF_PEERS"]),
     ("encoding.rs", &["VERSION_BYTES"]),
