@@ -431,6 +431,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Correcting one machine's clock put the cluster's clock ahead](a-slewed-clock-drove-the-clusters.md)
 - [Ctrl-C took 90 s on a development node with ticking actors](a-busy-node-never-had-saved-all.md)
 - [Deleted data stayed in a file that a wrong clock had dated](a-file-from-the-future-stayed-young.md)
+- [Deleted data stayed while a node was beyond 7/8 of its budget](a-full-node-erased-nothing.md)
 - [Deleted data stays in an object that has another actor's damaged bytes](deleted-data-stays-in-a-damaged-object.md)
 - [Disks that went back by less than a checkpoint lost turns without a word](disks-went-back-by-less-than-a-checkpoint.md)
 - [Disks that were all slow stopped a cluster, also after the load had gone](slow-disks-stopped-a-cluster.md)

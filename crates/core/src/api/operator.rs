@@ -173,8 +173,10 @@ pub struct MemoryAudit {
     pub found_bytes: u64,
     /// The same as [`MemoryStatus::sleeper_bytes`].
     pub sleeper_bytes: u64,
-    /// The actors whose images are being fetched, unless for their erasure, with what they count for.
+    /// The actors whose images are being fetched, unless to erase data, with what they count for.
     pub fetching: Vec<(crate::ids::ActorId, u64)>,
+    /// The same for those that are fetched to erase data, which may go beyond the budget.
+    pub erasing: Vec<(crate::ids::ActorId, u64)>,
 }
 
 impl MemoryAudit {
@@ -184,6 +186,7 @@ impl MemoryAudit {
         self.found_bytes += other.found_bytes;
         self.sleeper_bytes += other.sleeper_bytes;
         self.fetching.extend(other.fetching);
+        self.erasing.extend(other.erasing);
         self
     }
 }

@@ -1,6 +1,6 @@
 //! What a host reports about its shards and actors, and what its handoffs may ask.
 
-use super::actors::{Need, Obstacle, Slot};
+use super::actors::{Obstacle, Slot};
 use super::shard::Gate;
 use super::shard::Shard;
 use super::{Host, HostReport, Journal, Measure, Patients, Summary, Survey};
@@ -183,15 +183,18 @@ impl Host {
 
     pub(crate) fn audit_memory(&self) -> MemoryAudit {
         let counted_bytes = self.storage.own_bytes(&self.actors);
-        let fetching = self.actors.blocked_by(Obstacle::Fetching);
-        let is_planned = |it: &&Slot| it.has_reserved() && it.need() != Need::Erasure;
-        let size = |id| Some((id, self.actors.get(id).filter(is_planned)?.weight()));
+        let fetching = |erases: bool| {
+            let is_planned = |it: &&Slot| it.has_reserved() && it.need().erases() == erases;
+            let size = |id| Some((id, self.actors.get(id).filter(is_planned)?.weight()));
+            self.actors.blocked_by(Obstacle::Fetching).filter_map(size).collect()
+        };
         MemoryAudit {
             counted_bytes,
             found_bytes: (counted_bytes + self.actors.weigh_all())
                 .saturating_sub(self.actors.memory.bytes),
             sleeper_bytes: self.storage.own_lasting().bytes(),
-            fetching: fetching.filter_map(size).collect(),
+            fetching: fetching(false),
+            erasing: fetching(true),
         }
     }
 

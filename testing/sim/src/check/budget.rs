@@ -11,19 +11,22 @@ pub(crate) fn check_budget(
     before: &MemoryAudit,
     after: &MemoryAudit,
 ) -> Verdict {
-    let MemoryAudit { counted_bytes, found_bytes, sleeper_bytes, fetching } = after;
+    let MemoryAudit { counted_bytes, found_bytes, sleeper_bytes, fetching, erasing } = after;
     let budget = budget.max(least + before.sleeper_bytes.max(*sleeper_bytes));
     ensure!(
         counted_bytes == found_bytes,
         Contract,
         "a node counts {counted_bytes} bytes of its budget, and has {found_bytes}"
     );
-    let is_new = |id| before.fetching.iter().all(|(other, _)| *other != id);
+    let is_new = |id| before.fetching.iter().chain(&before.erasing).all(|(other, _)| *other != id);
     let begun = fetching.iter().filter(|(id, _)| is_new(*id)).map(|(_, bytes)| *bytes);
     // The last actor may be larger than the room that was left.
     let Some(largest) = begun.clone().max() else { return Ok(()) };
     let others = begun.sum::<u64>() - largest;
-    let used = (before.found_bytes + others).min(found_bytes.saturating_sub(largest));
+    // Those that may go beyond the budget can have been let in after it.
+    let erasing = erasing.iter().filter(|(id, _)| is_new(*id));
+    let later = largest + erasing.map(|(_, bytes)| bytes).sum::<u64>();
+    let used = (before.found_bytes + others).min(found_bytes.saturating_sub(later));
     ensure!(
         used < budget,
         Contract,

@@ -229,6 +229,38 @@ fn a_sleeper_is_deleted_though_players_fill_the_budget() {
     );
 }
 
+/// It shares its object with a sleeper, which must be uploaded anew first.
+#[test]
+fn deleted_data_leaves_the_store_in_time_though_players_fill_the_budget() {
+    const DELETED: u32 = 2;
+    let adjust = |plan: &mut Plan| {
+        with_budget(plan, 4, 400_000);
+        plan.config.checkpoint_interval = Duration::from_secs(1);
+        plan.config.erase_within = Duration::from_secs(30);
+    };
+    let has = |bytes: &[u8], actor| {
+        let address = address(actor).to_string();
+        bytes.windows(address.len()).any(|it| it == address.as_bytes())
+    };
+    tell_with(adjust, |world| {
+        [SAVED, DELETED, 3].into_iter().try_for_each(|actor| world.place(actor, HOME))?;
+        let seats = [world.sit(SAVED)?, world.sit(DELETED)?];
+        seats.into_iter().try_for_each(|seat| world.stand_up(seat))?;
+        world.run_for(4 * A_ROUND)?;
+        let mut objects = world.objects.stored.iter();
+        let shared = objects.find(|(_, it)| has(it, SAVED) && has(it, DELETED));
+        let key = shared.expect("they share one").0.clone();
+        let seat = world.sit(3)?;
+        world.ask(seat, Deed::Resize(500_000))?;
+        world.delete(DELETED)?;
+        world.run_for(world.plan.config.erase_within.as_micros() as u64)?;
+        let has_stayed = world.objects.stored.get(&key).is_some_and(|it| has(it, DELETED));
+        ensure!(!has_stayed, Garbage, "the deleted data is still there");
+        world.ask(seat, Deed::Resize(0))?;
+        world.stand_up(seat)
+    });
+}
+
 #[test]
 fn no_object_of_an_index_has_much_of_a_large_catalog() {
     let adjust = |plan: &mut Plan| {

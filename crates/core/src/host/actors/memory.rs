@@ -13,6 +13,8 @@ pub(in crate::host) struct Ledger {
     pub(in crate::host) promised_bytes: u64,
     /// The part that halted actors have.
     pub(in crate::host) halted_bytes: u64,
+    /// The part that sleepers have which are only here to be uploaded anew.
+    pub(in crate::host) compacted_bytes: u64,
     /// The stored size of the actors that were woken for background work or an erasure, and have yet to do it.
     pub(in crate::host) incoming_bytes: u64,
     /// How many new actors wait for room.
@@ -25,6 +27,7 @@ pub(in crate::host) struct Charge {
     weight: u64,
     promised: u64,
     halted: u64,
+    compacted: u64,
     /// The size of the image that is being fetched.
     reserved: u64,
     incoming: u64,
@@ -63,13 +66,17 @@ impl Ledger {
         recount(&mut self.bytes, &mut slot.charge.weight, weight);
         recount(&mut self.promised_bytes, &mut slot.charge.promised, part(promised));
         recount(&mut self.halted_bytes, &mut slot.charge.halted, part(halted));
+        let compacted = part(slot.is_asleep() && (slot.has_reserved() || slot.image.is_loaded()));
+        recount(&mut self.compacted_bytes, &mut slot.charge.compacted, compacted);
     }
 
     pub(super) fn close(&mut self, slot: &mut Slot) {
-        let Charge { weight, promised, halted, incoming, .. } = std::mem::take(&mut slot.charge);
+        let Charge { weight, promised, halted, compacted, incoming, .. } =
+            std::mem::take(&mut slot.charge);
         self.bytes -= weight;
         self.promised_bytes -= promised;
         self.halted_bytes -= halted;
+        self.compacted_bytes -= compacted;
         self.incoming_bytes -= incoming;
     }
 }

@@ -86,6 +86,11 @@ impl Need {
         }
     }
 
+    /// Whether a few such actors are let in beyond the budget.
+    pub(in crate::host) fn erases(self) -> bool {
+        matches!(self, Self::Erasure | Self::Compaction)
+    }
+
     /// Whether such actors come by the thousand, and mostly sleep again at once.
     pub(in crate::host) fn is_background(self) -> bool {
         self >= Self::Letter

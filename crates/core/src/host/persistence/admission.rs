@@ -140,7 +140,15 @@ impl Storage {
                 && !cx.store.is_troubled(cx.now.instant)
         };
         // An erasure frees more than it takes, so a few at a time go beyond the budget.
-        let goes_beyond = || need == Need::Erasure && !is_crowded(cx, actors);
+        let goes_beyond = || match need {
+            Need::Erasure => !is_crowded(cx, actors),
+            // Deleted data leaves the store only once its neighbours have been uploaded anew.
+            Need::Compaction => {
+                let hosts = cx.config.tuning.hosts.count as u64;
+                actors.memory.compacted_bytes <= cx.config.budget_part() / hosts
+            }
+            _ => false,
+        };
         (self.free_bytes(cx, actors, need) > 0 || goes_beyond())
             && !(need.is_background() && is_store_behind())
     }

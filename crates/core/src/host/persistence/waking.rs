@@ -68,7 +68,7 @@ impl Storage {
         for (id, extents) in self.fetcher.gather(fetched) {
             // Any number of images may become readable at once. Those that find no room are read again later.
             let lacks_room = |it: &&Slot| {
-                !it.has_reserved() || (self.is_overbooked(cx, actors) && it.need() != Need::Erasure)
+                !it.has_reserved() || (self.is_overbooked(cx, actors) && !it.need().erases())
             };
             let unplanned = actors.get(id).filter(|it| !it.image.is_loaded()).filter(lacks_room);
             if let Some(need) = unplanned.filter(|_| extents.is_ok()).map(Slot::need)
