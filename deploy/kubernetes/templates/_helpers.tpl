@@ -31,9 +31,16 @@ front.public_name = {{ toJson $.Values.publicName }}
 {{- end }}{{ end }}
 {{- end }}
 
+{{/* Of the root and a pool's values: those of `nodes`, with each that the pool names replaced whole. */}}
+{{- define "decant.valuesOfPool" -}}
+{{- $values := deepCopy (first .).Values.nodes -}}
+{{- range $key, $value := last . }}{{ $_ := set $values $key $value }}{{ end -}}
+{{ toYaml $values }}
+{{- end }}
+
 {{/* It takes the root, and the values of the nodes or of a pool. */}}
 {{- define "decant.nodeSettings" -}}
-{{- $nodes := merge (deepCopy (last .)) (first .).Values.nodes -}}
+{{- $nodes := include "decant.valuesOfPool" . | fromYaml -}}
 {{- with first . -}}
 {{ include "decant.commonSettings" . }}
 cores = {{ int $nodes.cores }}

@@ -22,7 +22,7 @@ spec:
 ---
 {{ include "decant.budget" (list $name (int $nodes.batch)) }}
 {{- range $pool, $own := merge (dict "" $nodes) .Values.pools }}
-{{- $nodes := merge (deepCopy $own) $nodes }}
+{{- $nodes := include "decant.valuesOfPool" (list $ $own) | fromYaml }}
 {{- with $ }}
 ---
 apiVersion: apps/v1

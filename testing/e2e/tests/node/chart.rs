@@ -84,6 +84,23 @@ fn a_pool_has_its_own_pods_and_takes_from_the_nodes_what_it_does_not_name() {
 }
 
 #[test]
+fn what_a_pool_names_replaces_the_nodes_value_whole_even_if_it_is_empty() {
+    let nodes = "nodes.nodeSelector.group=small,nodes.storageClass=cheap";
+    let pool = "pools.big.replicas=3,pools.big.nodeSelector.size=big,pools.big.storageClass=";
+    let manifests = render("balancer", &format!("{nodes},{pool}")).unwrap();
+    let sets =
+        Vec::from_iter(manifests.split("\n---\n").filter(|it| it.contains("kind: StatefulSet")));
+    let words = |name: &str| {
+        let set = sets.iter().find(|it| it.contains(&format!("{{ name: {name} }}"))).unwrap();
+        ["small", "cheap", "size"].map(|word| set.contains(word))
+    };
+    assert_eq!(
+        ["decant", "decant-pool-big"].map(words),
+        [[true, true, false], [false, false, true]]
+    );
+}
+
+#[test]
 fn a_forwarder_gets_its_hook_as_it_was_typed() {
     let manifests = render("front", r#"front.hook[0]=move "$IP" `it` <now>"#).unwrap();
     let folder = tempfile::tempdir().unwrap();
