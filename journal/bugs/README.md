@@ -690,3 +690,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A group stayed cut while a canary had its first id](a-group-stayed-cut-beside-a-canary.md)
 - [Writing a whole index took the tags twice again](a-whole-index-doubled-the-tags.md)
 - [A pool of the chart couldn't replace the nodes' `nodeSelector`, or empty a value](a-pool-merged-its-selector.md)
+- [One small node stopped the large ones from evening out their doors](a-small-node-kept-doors-uneven.md)

@@ -64,9 +64,14 @@ pub(super) fn plan(
         by_count.insert(entry(count + 1, to));
         assignments.push(Assignment { door, from, to });
     }
+    // A small node's next door may weigh most though it can spare none, so givers go by their last door.
+    let last_door = |it: &&(u64, u64, NodeId, usize)| {
+        (it.3.checked_sub(1).map(|left| level(left, it.2)), it.1, it.2)
+    };
     while even_out
-        && let (Some((_, _, from, most)), Some(&(least, _, to, fewest))) =
-            (by_count.pop_last(), by_count.first())
+        && let Some(giver @ (_, _, from, most)) = by_count.iter().max_by_key(last_door).copied()
+        && by_count.remove(&giver)
+        && let Some(&(least, _, to, fewest)) = by_count.first()
         && most.checked_sub(1).is_some_and(|left| level(left, from) > least)
     {
         if let Some(door) = holdings.get_mut(&from).and_then(|(_, movable)| movable.pop()) {
@@ -119,6 +124,15 @@ mod tests {
         let weight = |node: NodeId| [2, 2, 8][node.0 as usize];
         let assignments = super::plan(&four_each(3), &nodes(0..3), true, (|_| 0, weight));
         assert_eq!(assignments.iter().map(|it| it.to).collect::<Vec<_>>(), [NodeId(2); 4]);
+    }
+
+    #[test]
+    fn a_small_node_that_can_spare_no_door_keeps_no_large_ones_uneven() {
+        let (counts, weight) = ([5, 43, 43, 36], |node: NodeId| [2, 16, 16, 16][node.0 as usize]);
+        let places =
+            (0..).zip(counts).flat_map(|(node, count)| vec![Place::At(NodeId(node)); count]);
+        let assignments = super::plan(&doors(places), &nodes(0..4), true, (|_| 0, weight));
+        assert_eq!(Vec::from_iter(assignments.iter().map(|it| it.to)), [NodeId(3); 4]);
     }
 
     #[test]
