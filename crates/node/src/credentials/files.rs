@@ -68,7 +68,10 @@ impl Reload {
                 sleep(LOOK_GAP).await;
             }
             if self.directory.is_read() {
-                is_settled &= !self.share_revocations(looks_first.is_some());
+                // An inherited key that the file lacks counts as one that has just left it.
+                if self.share_revocations(looks_first.is_some()) {
+                    (is_settled, last_look) = (false, Vec::new());
+                }
                 _ = looks_first.take().map(|it| it.send(()));
             }
             let is_unchanged = stamps.still_hold();

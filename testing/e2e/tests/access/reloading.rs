@@ -376,6 +376,25 @@ fn a_node_with_a_new_disk_trusts_no_key_that_the_cluster_has_revoked() -> Result
 }
 
 #[test]
+fn a_key_that_one_node_has_revoked_stays_so_when_that_node_dies() -> Result<()> {
+    let cluster = start(4, &[])?;
+    let (token, own) = (player_token(&cluster, "ada"), cluster.credentials_dir().join("own.keys"));
+    let is_revoked = || is_refused(log_in(&cluster, "n1", &token), Code::Denied, "not signed");
+    install(&cluster, &[(file::REVOKED_KEYS, "none")])?;
+    fs::write(&own, key_name(cluster.credentials())?)?;
+    cluster.kill("n4")?;
+    cluster.set_own_settings("n4", &[&format!("credentials.revoked_keys={own:?}")])?;
+    cluster.restart("n4")?;
+    eventually(is_revoked)?;
+
+    // The others' files have then lacked the key for as long as it takes to trust one again.
+    thread::sleep(Duration::from_secs(61));
+    cluster.kill("n4")?;
+    thread::sleep(Duration::from_secs(5));
+    is_revoked()
+}
+
+#[test]
 fn a_public_key_that_is_added_below_a_secret_ends_no_session() -> Result<()> {
     let cluster = start(1, &[])?;
     let mut early = RawClient::joined(&cluster, "n1", "counter/1");
