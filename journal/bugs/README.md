@@ -664,6 +664,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [`helm uninstall` crashed every node, and `front.doors` couldn't be changed](the-chart-crashed-its-nodes.md)
 - [`leave()` and `close()` reported success for messages that failed or never ran](false-success-of-leave-and-close.md)
 - [`parked discard` destroyed the letters that it promised to spare](a-discard-destroyed-letters-that-were-held-up.md)
+- [`parked return` sent back letters that were only held up](a-return-took-letters-that-were-held-up.md)
 - [`read.token` could shut out the admin and `/healthz`](the-read-token-filled-the-admin-port.md)
 - [`read.token` saw values of states](the-read-token-saw-values-of-states.md)
 - [`set-clock` and a restore went by the wrong clock](orders-went-by-the-wrong-clock.md)

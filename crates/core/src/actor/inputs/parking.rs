@@ -249,12 +249,20 @@ impl Parking {
 
     /// The end of the oldest letter's wait in line, and when that is due. One that may have run waits for an operator.
     pub(in crate::actor) fn next_end(&self, timeout: Duration) -> Option<(WallTime, Input)> {
-        let oldest = self.in_line.iter().find(|id| !self.inputs[id].may_have_run());
-        let id = *oldest.filter(|id| !self.postponed.contains(id))?;
-        Some(match self.order.filter(|(last, _)| id <= *last) {
-            Some((_, ParkedAction::Return)) => (WallTime(0), Input::GiveUp(id)),
-            _ => (self.inputs[&id].since + timeout, Input::GiveUp(id)),
-        })
+        let waiting = || self.in_line.iter().filter(|id| !self.inputs[id].may_have_run());
+        let is_ordered_back = |id: &&ParkedId| {
+            self.order.is_some_and(|(last, action)| action == ParkedAction::Return && **id <= last)
+        };
+        // One that is still held up has had no try.
+        let ordered = waiting().take_while(is_ordered_back).find(|id| self.is_first_in_line(**id));
+        let id = *ordered.or_else(|| waiting().next()).filter(|id| !self.postponed.contains(id))?;
+        let due = if ordered.is_some() { WallTime(0) } else { self.inputs[&id].since + timeout };
+        Some((due, Input::GiveUp(id)))
+    }
+
+    fn is_first_in_line(&self, id: ParkedId) -> bool {
+        let sender = self.inputs[&id].input.place_in_line();
+        sender.is_some_and(|(from, _)| self.lines[from].first() == Some(&id))
     }
 
     /// After an order to return, the letters that are in line now get one try, and wait no longer.
@@ -640,6 +648,28 @@ mod tests {
         parking.order_retry(None, Life::default());
         parking.try_all_again();
         assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(1)));
+    }
+
+    #[test]
+    fn an_order_to_return_spares_a_letter_behind_one_that_may_have_run() {
+        let (parking, timeout) = (&mut Parking::default(), Duration::from_secs(60));
+        let [ann, bob]: [Address; 2] = ["hero/ann", "hero/bob"].map(|it| it.parse().unwrap());
+        for (from, why) in [
+            (&ann, Failure::new(Code::Expired, "")),
+            (&ann, waits_in_line(&ann)),
+            (&bob, Failure::new(Code::Unknown, "")),
+            (&bob, waits_in_line(&bob)),
+        ] {
+            let content = Content::Tell(message(), Life::default());
+            let letter = Unrun::Letter { from: from.clone(), content };
+            parking.add(letter, Originator::default(), why, WallTime(0));
+        }
+        assert_eq!(parking.clear_lines(ParkedAction::Return), [ParkedId(3)]);
+        parking.remove(ParkedId(3));
+        let end = parking.next_end(timeout);
+        assert!(matches!(end, Some((WallTime(0), Input::GiveUp(ParkedId(4))))));
+        parking.remove(ParkedId(4));
+        assert_eq!(parking.next_end(timeout).map(|it| it.0), Some(WallTime(0) + timeout));
     }
 
     #[test]
