@@ -382,6 +382,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An idle holder can't leave if no forwarder's packet reaches the front](an-idle-holder-cannot-leave.md)
 - [An import didn't check timers](an-import-did-not-check-timers.md)
 - [An import exited with 0 though it left its actor alone](an-import-exited-with-0-though-it-left-its-actor-alone.md)
+- [An import never ended if one line's actor had a lost object](an-import-never-got-past-a-lost-actor.md)
 - [An import ran a `migrate` that was closed](an-import-ran-a-closed-migration.md)
 - [An import ran twice, and undid answered turns](an-import-ran-twice.md)
 - [An import refused `0.1`, and ordinary dates](an-import-refused-ordinary-values.md)

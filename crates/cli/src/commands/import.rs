@@ -210,8 +210,12 @@ impl<'a> Importer<'a> {
     /// Tries until each line has an outcome, while nodes may leave or die. All tries are one order.
     async fn send(&mut self, mut lines: Vec<Line>) -> Result<(), Failure> {
         let (began, mut given) = (Instant::now(), None);
-        let mut sent = Ok(());
+        let (mut sent, mut first_try) = (Ok(()), began);
         while !lines.is_empty() {
+            let this_try = Instant::now();
+            if given.is_none() {
+                first_try = this_try;
+            }
             sent = async {
                 let order = match given {
                     Some(order) => order,
@@ -223,9 +227,13 @@ impl<'a> Importer<'a> {
             let has_time = given.map_or(began.elapsed() < PATIENCE, |it| it.is_valid());
             let is_in_doubt =
                 !self.refused_for_now.is_empty() || lines.iter().any(|it| it.is_in_doubt);
+            let was_slow = this_try.elapsed() >= this_try - first_try;
             match &sent {
                 // The link is too slow for that order. It has had no effect on these lines, so another may.
-                Err(ClientError::Refused(Refusal::Expired)) if !is_in_doubt => given = None,
+                // An order that failed tries have used up is not renewed, or those might never end.
+                Err(ClientError::Refused(Refusal::Expired)) if !is_in_doubt && was_slow => {
+                    given = None
+                }
                 Err(ClientError::Refused(Refusal::NoRoom(_))) => break,
                 Err(why) if is_passing(why) && has_time => {}
                 _ => break,
@@ -278,6 +286,8 @@ impl<'a> Importer<'a> {
         if why == Refusal::ActorExists {
             note!("Line {number}: {} exists; --replace would reset it", dump.actor);
             self.tally.existed += 1;
+        } else if let Refusal::StillStopped(why) = why {
+            self.refuse(*number, format!("{}: {why}; --replace would give it up", dump.actor));
         } else {
             self.refuse(*number, format!("{}: {why}", dump.actor));
         }
@@ -331,7 +341,7 @@ impl<'a> Importer<'a> {
                     self.tally.in_quarantine += 1;
                 }
                 Some(ClientError::Refused(
-                    why @ (Refusal::ActorExists | Refusal::BadImport(_)),
+                    why @ (Refusal::ActorExists | Refusal::BadImport(_) | Refusal::StillStopped(_)),
                 )) => match line.is_in_doubt {
                     true => self.refused_for_now.push((line, why)),
                     false => self.count_refusal(&line, why),

@@ -102,6 +102,17 @@ fn lose_a_sleeper(cluster: &Cluster) -> Result<()> {
 }
 
 #[test]
+fn an_import_names_the_line_of_an_actor_whose_object_is_missing_and_takes_the_others() -> Result<()>
+{
+    let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
+    lose_a_sleeper(cluster)?;
+    // Those are more than the first batch.
+    let said = import(cluster, "", String::from_iter((0..4000).map(line_of)))?.exits_with(5)?;
+    has(&said, "is missing from the store")?;
+    has(&said, "Imported 3,999 actors")
+}
+
+#[test]
 fn a_line_that_is_refused_does_not_give_up_an_actor_whose_object_is_missing() -> Result<()> {
     let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
     lose_a_sleeper(cluster)?;
