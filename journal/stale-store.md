@@ -33,6 +33,7 @@ It still makes its own proofs, so one that is alone on the copy is outvoted and 
 
 The order alone would leave a new index that builds on lost ones, and awake actors whose uploads build on lost packs. So the node writes a whole index and all its awake actors anew.
 We also forbade sleep while the store is stale, and took that out again: no story failed without it, since an actor that has run must upload before it sleeps.
+That was [a mistake](bugs/actors-slept-on-a-stale-store.md).
 
 ## The cost, and what is left
 

@@ -70,6 +70,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A coordinator with an old view called a recovered log lost](a-stale-coordinator-called-a-log-lost.md)
 - [A copy of a data folder took the bookmark of its running original, and was later trusted](a-copy-took-its-originals-bookmark.md)
 - [A copy of a join waited in the mailbox until its actor had forgotten the first](a-join-waited-in-the-mailbox-until-it-was-forgotten.md)
+- [A crash just after `accept-store` lost awake actors](a-crash-after-accept-store-lost-awake-actors.md)
 - [A crash was taken for a drain, so absences came late](a-crash-was-taken-for-a-drain.md)
 - [A dead node's actors waited for a coordinator whose view was stale](a-coordinator-missed-the-death.md)
 - [A dead node's listeners were closed as too slow](a-dead-nodes-listeners-were-closed.md)
@@ -333,9 +334,11 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A writer without the directory was offered replicas only if two other nodes were active](a-writer-without-the-directory-was-offered-too-little.md)
 - [A wrong read was written over the only sound copy of an object](a-wrong-read-was-written-over-its-object.md)
 - [Aborts in saves, loads and replays never came to an end](aborts-in-saves-never-ended.md)
+- [Actors fell asleep on objects that their node knew to be lost](actors-slept-on-a-stale-store.md)
 - [Actors that had waited kept a shard each](actors-that-had-waited-kept-their-shards.md)
 - [Actors wait for an operator if one machine is gone and another reboots](one-lost-machine-and-a-reboot.md)
 - [Actors waited though the build that reads them ran](a-lower-version-read-more.md)
+- [After `accept-store`, status named none of the lost sleepers](status-named-no-lost-sleeper.md)
 - [After a ban, a close said that messages had never run, and they had](a-ban-said-that-messages-never-ran.md)
 - [After a lift, an actor's effects still waited behind the one that had hung](a-lift-left-effects-waiting.md)
 - [After a migration that milder rules had admitted, a state couldn't gain a field](an-old-migration-refused-a-new-field.md)
@@ -491,6 +494,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Nobody answered for a letter, a timer or an effect](nobody-answered-for-a-timer.md)
 - [Nobody answered for a view that hung or crashed](nobody-answered-for-a-view.md)
 - [Nodes behind a relay noticed a full etcd late](relays-hid-a-full-etcd.md)
+- [Nodes that had just restarted took a stale store without a word](restarted-nodes-took-a-stale-store.md)
 - [Nodes that stopped during the founding exited with 0, though the founder's log needed them](a-stop-during-the-founding.md)
 - [Nodes that were cut off, and kept etcd, stopped all garbage collection](outcasts-stopped-the-collector.md)
 - [No garbage was collected while nodes came and went](no-garbage-was-collected-while-nodes-came-and-went.md)

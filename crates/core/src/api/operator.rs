@@ -70,6 +70,7 @@ pub enum Command {
     KeepCordon,
     /// Has this node use an object store that lacks its last checkpoint, and store its awake actors there anew.
     /// It stores them anew in any case, since some may have come from a node whose checkpoint is lost.
+    /// Replies at once. See [`NodeStatus::is_storing_anew`].
     AcceptStore,
     /// Cancels or ends a drain, so that the node takes its share again.
     Uncordon,
@@ -495,6 +496,8 @@ pub struct NodeStatus {
     /// Whether, after [`Command::SaveAll`], any version of the game could recover every actor.
     #[serde(default)]
     pub all_saved: bool,
+    /// Whether it has accepted a store, and its recovery would still need what that store lacks.
+    pub is_storing_anew: bool,
     /// How it compares with its peers.
     #[serde(default)]
     pub health: HealthStatus,

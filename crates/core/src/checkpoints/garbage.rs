@@ -56,6 +56,14 @@ impl Checkpoints {
         Some(self.references.unpin(round)?.chain(own))
     }
 
+    /// Has the next index rely on none of these objects. The last may only have been slow to upload, and
+    /// its loss makes the store stale anyway.
+    pub(crate) fn do_without(&mut self, objects: &[ObjectId]) {
+        if self.index.objects().rev().skip(1).any(|object| objects.contains(&object)) {
+            self.forget_index();
+        }
+    }
+
     /// Whether trimming the log up to `start` would let the collector delete anything.
     pub(crate) fn frees_objects_at(&self, start: Index) -> bool {
         self.references.any_freed_by(start)

@@ -16,6 +16,9 @@
 //! A dead node's references are known only to its log. Until it is recovered, the collector spares
 //! every object that the node may refer to: its own, and all that were in the store at its death.
 //! It can't have claimed a shard since, so no pointer to a later object counts in its log.
+//!
+//! An object that one round finds in use, and the next one's listing lacks, is *missing*. Its users are told to do
+//! without it. They store anew what they have in memory, and stop and name the other actors.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -105,6 +108,10 @@ pub(crate) struct Collector {
     unserved_since: Option<Instant>,
     /// The dead members that the last round spared objects for.
     spared_for: BTreeSet<NodeId>,
+    /// The objects that were in use in the last round, and not in its listing. As a rule they were new.
+    unlisted: BTreeSet<ObjectId>,
+    /// How many of the next rounds come without the usual pause.
+    hurried_rounds: u32,
     deleting: Option<RequestId>,
     /// They are done one at a time, from the last.
     blankings: Vec<Blanking>,
@@ -131,7 +138,7 @@ impl Collector {
         let is_first = cx.view.is_founded() && self.is_its_turn(cx, has_directory);
         self.owes_since = is_first.then(|| self.owes_since.unwrap_or(cx.now.instant));
         if let Some(round) = &mut self.round {
-            self.was_dropped = match round.advance(cx, &mut self.deleting) {
+            self.was_dropped = match round.advance(cx, &mut self.deleting, &mut self.unlisted) {
                 Outcome::GoesOn => return,
                 Outcome::Dropped => true,
                 Outcome::Finished => false,
@@ -148,6 +155,7 @@ impl Collector {
             if !self.was_dropped && self.blankings.is_empty() {
                 self.blankings = round.blankings(cx);
             }
+            self.hurried_rounds = self.hurried_rounds.saturating_sub((!self.was_dropped).into());
             self.silent.append(&mut round.excused);
             self.silent.retain(|it| cx.view.member(*it).is_some());
             self.spared_for = std::mem::take(&mut round.dead);
@@ -156,6 +164,11 @@ impl Collector {
             self.round = Some(Round::new(cx, self.silent.clone()));
             self.has_had_a_round = true;
         }
+    }
+
+    /// Has it soon find the objects that are missing, which takes two rounds.
+    pub(crate) fn hurry(&mut self) {
+        self.hurried_rounds = 2;
     }
 
     /// A time that the cluster's clock has reached, even if all nodes have stopped since.
@@ -237,7 +250,7 @@ impl Collector {
     fn pause(&self, cx: &Context) -> Duration {
         let one_is_recovered = self.spared_for.iter().any(|dead| cx.view.member(*dead).is_none());
         let usual = cx.config.garbage_interval;
-        if self.was_dropped || one_is_recovered {
+        if self.was_dropped || one_is_recovered || self.hurried_rounds > 0 {
             usual.min(cx.config.tuning.objects.collect_again_after)
         } else {
             usual
@@ -314,7 +327,12 @@ impl Round {
         }
     }
 
-    fn advance(&mut self, cx: &mut Context, deleting: &mut Option<RequestId>) -> Outcome {
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        deleting: &mut Option<RequestId>,
+        unlisted: &mut BTreeSet<ObjectId>,
+    ) -> Outcome {
         if matches!(self.step, Step::Pinning) {
             self.sort_members(cx);
         }
@@ -350,7 +368,8 @@ impl Round {
                 }
             }
             Step::Collecting if all_answered => {
-                *deleting = self.finish(cx);
+                let before = std::mem::replace(unlisted, self.unlisted());
+                *deleting = self.finish(cx, &before & unlisted);
                 return Outcome::Finished;
             }
             Step::Confirming(write) if cx.is_past(self.deadline) => cx.writes.abandon(write),
@@ -463,12 +482,18 @@ impl Round {
         [needed, others].iter().for_each(|some| delegates::ask(cx, &way, some, question));
     }
 
-    fn finish(&mut self, cx: &mut Context) -> Option<RequestId> {
+    /// The indexes and the packs with live bytes that the listing lacks.
+    fn unlisted(&self) -> BTreeSet<ObjectId> {
+        let needed = self.in_use.iter().filter(|(object, bytes)| **bytes > 0 || object.part == 0);
+        needed.map(|it| *it.0).filter(|object| !self.listed.contains_key(object)).collect()
+    }
+
+    fn finish(&mut self, cx: &mut Context, missing: BTreeSet<ObjectId>) -> Option<RequestId> {
         let listed = std::mem::take(&mut self.listed).into_iter();
         self.listed = listed.filter(|(object, _)| !self.is_spared(*object)).collect();
-        let sparse = self.worth_compacting(cx);
-        if !sparse.is_empty() {
-            self.ask_all(cx, &GarbageQuestion::Compact(sparse));
+        let unwanted = Vec::from_iter(self.worth_compacting(cx).into_iter().chain(missing));
+        if !unwanted.is_empty() {
+            self.ask_all(cx, &GarbageQuestion::Compact(unwanted));
         }
         let garbage = self.listed.keys().filter(|object| !self.in_use.contains_key(object));
         let keys: Vec<_> = garbage.flat_map(|object| object.keys()).collect();

@@ -95,7 +95,7 @@ impl Host {
                 let why = "an image arrived before the record of where it is stored";
                 let slot = self.actors.get_mut(id).filter(|slot| !slot.image.is_loaded());
                 slot.ok_or(DataError::Inconsistent(why))?.image.fill(vec![bytes])?;
-                self.actors.note_loaded(id);
+                self.storage.note_loaded(cx, &mut self.actors, id);
                 self.follow(id, Bytes::new());
             }
             Payload::Entries if self.storage.wake(&mut self.actors, id) => {

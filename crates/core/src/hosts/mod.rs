@@ -50,7 +50,7 @@ pub(crate) struct Hosts {
     log: LogStatus,
     pub(crate) checkpoints: Checkpoints,
     /// Whether the hosts were told to cut, and the log lacks the record of that checkpoint.
-    is_cutting: bool,
+    pub(crate) is_cutting: bool,
     /// The part of the hosts' setup that the node decides.
     setup: Arc<Setup>,
 

@@ -60,7 +60,10 @@ impl Hosts {
                 delegates::answer(cx, way, cx.me.id, GarbageAnswer::Pinned(round));
             }
             GarbageQuestion::Collect(round) => self.order(cx, HostOrder::Collect(round, way)),
-            GarbageQuestion::Compact(objects) => self.order(cx, HostOrder::Compact(objects)),
+            GarbageQuestion::Compact(objects) => {
+                self.checkpoints.do_without(&objects);
+                self.order(cx, HostOrder::Compact(objects));
+            }
         }
     }
 

@@ -109,11 +109,12 @@ impl Chain {
     }
 
     /// Drops the segments that are no longer needed. `frees_objects` says whether starting at a
-    /// checkpoint would let the collector delete anything.
+    /// checkpoint would let the collector delete anything. A start at `awaited` or later is worth a write at once.
     pub(crate) fn trim(
         &mut self,
         cx: &mut Context,
         log: &Log,
+        awaited: Option<Index>,
         frees_objects: impl FnOnce(Index) -> bool,
     ) {
         let Some(first) = log.segment.as_ref().map(|segment| segment.first) else { return };
@@ -128,8 +129,12 @@ impl Chain {
             let gap = (cx.config.tuning.log.trim_gap_per_node * cx.view.member_count() as u32)
                 .max(cx.config.garbage_interval / 2);
             let can_write = cx.view.reachable || !cx.is_past(self.offered_until);
-            let is_due = cx.is_past(self.changed_at + gap) && can_write;
-            if !is_due || log_start == self.record.log_start || !frees_objects(log_start.batch) {
+            let is_awaited = awaited.is_some_and(|it| log_start.batch >= it);
+            let is_due = (is_awaited || cx.is_past(self.changed_at + gap)) && can_write;
+            if !is_due
+                || log_start == self.record.log_start
+                || !(is_awaited || frees_objects(log_start.batch))
+            {
                 return;
             }
         } else if self.awaits_new_replicas(cx) && !log.has_reached_all_replicas() {

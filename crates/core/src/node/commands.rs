@@ -135,11 +135,7 @@ impl Node {
                 return Ok(None);
             }
             Command::SetClock => return self.clock_writes.set_clock(cx, ticket),
-            Command::AcceptStore => {
-                self.proof.accept_store(cx);
-                self.hosts.checkpoints.forget_index();
-                self.hosts.order(cx, HostOrder::StoreAllAnew);
-            }
+            Command::AcceptStore => self.accept_store(),
             Command::FinishUpgrade => {
                 self.finish_upgrade(ticket);
                 return Ok(None);

@@ -1,9 +1,11 @@
 //! Nodes must tell the store from a copy, whoever the verifiers are.
 
+use std::time::Duration;
+
 use decant_core::api::operator::Command;
 
-use super::stage::{A_ROUND, KEEPER, SAVED, Seat, tell, tell_with};
-use crate::agenda::SECOND;
+use super::stage::{A_ROUND, KEEPER, SAVED, Seat, tell, tell_with, tell_with_any_hosts};
+use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
 use crate::world::{World, is_index};
@@ -240,6 +242,107 @@ fn nor_does_one_that_has_left_before_its_node_noticed() {
     });
 }
 
+/// The operator waits as `decant accept-store` does.
+fn accept_the_copy(world: &mut World) -> Verdict {
+    world.objects.lose_the_original();
+    (0..3).for_each(|host| world.order(host, Command::AcceptStore));
+    world.run_for(MILLISECOND)?;
+    let limit = world.now() + 20 * SECOND;
+    while world.all_problems()?.contains("stores its actors anew") {
+        ensure!(world.now() < limit, Progress, "the acceptance doesn't end");
+        world.run_for(MILLISECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crash_just_after_the_acceptance_loses_no_awake_actor() {
+    let with_rare_trims = |plan: &mut crate::Plan| {
+        three_nodes(plan);
+        plan.config.tuning.log.trim_gap_per_node = Duration::from_secs(1);
+    };
+    tell_with_any_hosts(with_rare_trims, |world| {
+        let seats = lead_all_to_a_stale_copy(world, true)?;
+        world.ask(seats[1], Deed::Nothing)?;
+        (0..3).try_for_each(|host| world.await_problem(host, LACKS_ITS_CHECKPOINT))?;
+        accept_the_copy(world)?;
+        world.power_off(1)?;
+        world.start(1);
+        world.sit(1).map(drop)
+    });
+}
+
+#[test]
+fn an_acceptance_counts_though_it_comes_before_the_nodes_have_noticed() {
+    tell_with(three_nodes, |world| {
+        lead_all_to_a_stale_copy(world, true)?;
+        accept_the_copy(world)
+    });
+}
+
+/// The store had the actor's last snapshot before the swap, so it needs no upload to sleep.
+#[test]
+fn a_node_that_knows_its_store_to_be_stale_lets_no_actor_sleep_on_it() {
+    let with_late_sleep = |plan: &mut crate::Plan| {
+        three_nodes(plan);
+        plan.config.sleep_after = Duration::from_secs(8);
+    };
+    tell_with_any_hosts(with_late_sleep, |world| {
+        let copy = world.objects.copy();
+        [SAVED, SLEEPER].into_iter().try_for_each(|actor| world.place(actor, 0))?;
+        let (busy, idle) = (world.sit_at(0, SAVED)?, world.sit_at(0, SLEEPER)?);
+        world.stand_up(idle)?;
+        world.run_for(SECOND)?;
+        world.objects.share_copy(&[0, 1, 2], copy);
+        world.objects.swapped = vec![0, 1, 2];
+        world.ask(busy, Deed::Resize(500))?;
+        world.await_problem(0, LACKS_ITS_CHECKPOINT)?;
+        ensure!(world.status(0)?.counters.sleeps == 0, Contract, "it slept before the swap");
+        world.run_for(20 * SECOND)?;
+        ensure!(world.status(0)?.counters.sleeps == 0, NothingLost, "it sleeps on a lost object");
+        accept_the_copy(world)
+    });
+}
+
+#[test]
+fn after_the_acceptance_status_names_the_sleeper_that_the_copy_lacks() {
+    tell_with(three_nodes, |world| {
+        lead_all_to_a_stale_copy(world, false)?;
+        (0..3).try_for_each(|host| world.await_problem(host, LACKS_ITS_CHECKPOINT))?;
+        let original = world.objects.stored.clone();
+        world.objects.was_damaged = true;
+        accept_the_copy(world)?;
+        world.await_problem(0, "missing from the store")?;
+        world.objects.stored.extend(original);
+        Ok(())
+    });
+}
+
+/// The swap comes before their first checkpoints.
+#[test]
+fn nodes_that_have_just_restarted_tell_a_stale_copy_and_call_no_actor_missing() {
+    tell_with(three_nodes, |world| {
+        let copy = world.objects.copy();
+        world.put_to_bed(SLEEPER)?;
+        (0..3).try_for_each(|host| world.power_off(host))?;
+        let usual = world.plan.config.checkpoint_interval;
+        world.plan.config.checkpoint_interval = Duration::from_secs(u32::MAX.into());
+        (0..3).for_each(|host| world.start(host));
+        world.plan.config.checkpoint_interval = usual;
+        world.wait_until("the cluster doesn't come back", World::unrest)?;
+        world.objects.share_copy(&[0, 1, 2], copy);
+        world.objects.swapped = vec![0, 1, 2];
+        let (owner, player) = (world.owner(SLEEPER)?, world.add_plain_player_at(1));
+        let waiting = world.try_to_sit(player, SLEEPER)?;
+        world.run_for(A_ROUND)?;
+        let problems = world.all_problems()?;
+        ensure!(!problems.contains("missing"), Garbage, "{problems}");
+        world.await_problem(owner, LACKS_ITS_CHECKPOINT)?;
+        world.objects.heal();
+        world.ask(waiting, Deed::Nothing)
+    });
+}
+
 #[test]
 fn a_node_that_is_alone_on_a_stale_copy_gives_its_actors_up() {
     tell(|world| {
@@ -337,7 +440,7 @@ fn see_an_upload_count(world: &mut World, seat: Seat) -> Verdict {
 #[test]
 fn restarted_nodes_find_a_neighbours_last_index_under_either_key() {
     tell_with(
-        |plan| plan.config.checkpoint_interval = std::time::Duration::from_secs(4),
+        |plan| plan.config.checkpoint_interval = Duration::from_secs(4),
         |world| {
             let neighbour = *world.ring_after(2).last().expect("five run");
             world.place(KEEPER, 2)?;

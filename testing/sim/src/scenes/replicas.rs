@@ -240,6 +240,7 @@ fn salvage_beside_a_lost_pack(is_the_last_checkpoints: bool) {
             let lost =
                 Vec::from_iter(lost.iter().flat_map(|key| world.objects.stored.remove_entry(key)));
             ensure!(!lost.is_empty(), Contract, "the sleeper has no pack");
+            world.objects.was_damaged = true;
             let dead = world.lose_disks(&[1, one, other])?;
 
             world.salvage_all(&[id])?;

@@ -4,6 +4,8 @@
 //! deletes the last index of a living node, so a store without that index has lost a confirmed write.
 //! The node looks for the index before it begins an upload, with each proof, and before it believes that an upload is
 //! stored, that an object is missing, or that a listing is complete.
+//!
+//! Until it has an index, it looks for a [stand-in](super::stand_in).
 
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, STORE_RETRY};
@@ -26,10 +28,10 @@ enum Step {
 
 #[derive(Default)]
 pub(super) struct LastIndex {
-    /// The index that the store must have.
-    index: Option<ObjectId>,
+    /// The key that the store must have.
+    index: Option<String>,
     /// One that an operator has given up.
-    given_up: Option<ObjectId>,
+    given_up: Option<String>,
     step: Step,
     rests_until: Instant,
 }
@@ -37,7 +39,7 @@ pub(super) struct LastIndex {
 impl LastIndex {
     /// The key of the index, if the store lacks it.
     pub(super) fn lacking(&self, cx: &Context) -> Option<String> {
-        self.index.filter(|_| cx.store.is_stale()).map(ObjectId::key)
+        self.index.clone().filter(|_| cx.store.is_stale())
     }
 
     pub(super) fn problem(&self, cx: &Context) -> Option<Warning> {
@@ -46,15 +48,16 @@ impl LastIndex {
 
     pub(super) fn give_up(&mut self, cx: &mut Context) {
         if cx.store.is_stale() {
-            self.given_up = self.index;
+            self.given_up = self.index.clone();
             self.follow(cx, None);
         }
     }
 
     /// Returns whether it has just found the index lacking.
-    pub(super) fn advance(&mut self, cx: &mut Context, index: Option<ObjectId>) -> bool {
-        self.follow(cx, index.filter(|it| Some(*it) != self.given_up));
-        let (Some(index), was_stale) = (self.index, cx.store.is_stale()) else { return false };
+    pub(super) fn advance(&mut self, cx: &mut Context, index: Option<&str>) -> bool {
+        let index = index.filter(|it| Some(*it) != self.given_up.as_deref());
+        self.follow(cx, index);
+        let (Some(index), was_stale) = (index, cx.store.is_stale()) else { return false };
         match self.step {
             Step::Resting => {}
             Step::Reading(read) => match cx.store.reply(read) {
@@ -65,12 +68,15 @@ impl LastIndex {
                     if reply.is_none() {
                         cx.store.abandon_check(read);
                     }
-                    let list = cx.request_for_proof(ObjectRequest::List { prefix: index.key() });
+                    let list = cx.request_for_proof(ObjectRequest::List { prefix: index.into() });
                     self.step = Step::Listing { read, list };
                 }
             },
             Step::Listing { read, list } => match cx.store.reply(list) {
-                Some(Some(ObjectReply::Listed(all))) => self.end(cx, read, !all.is_empty()),
+                Some(Some(ObjectReply::Listed(all))) => {
+                    let is_it = |key: &str| key == index || ObjectId::of_copy(key).is_some();
+                    self.end(cx, read, all.iter().any(|(key, _)| is_it(key)))
+                }
                 None if !cx.store.is_failing(list) => {}
                 _ => {
                     cx.store.abandon_check(list);
@@ -80,7 +86,7 @@ impl LastIndex {
         }
         let is_free = matches!(self.step, Step::Resting) && cx.is_past(self.rests_until);
         if is_free && cx.store.wants_check() {
-            let get = ObjectRequest::Get { key: index.key(), range: Some(0..1) };
+            let get = ObjectRequest::Get { key: index.into(), range: Some(0..1) };
             self.step = Step::Reading(cx.request_for_proof(get));
         }
         let problem = self.problem(cx).filter(|_| !was_stale);
@@ -96,10 +102,11 @@ impl LastIndex {
     }
 
     /// The index before may be deleted from now on, so a look for that one says nothing.
-    fn follow(&mut self, cx: &mut Context, index: Option<ObjectId>) {
-        if std::mem::replace(&mut self.index, index) == index {
+    fn follow(&mut self, cx: &mut Context, index: Option<&str>) {
+        if self.index.as_deref() == index {
             return;
         }
+        self.index = index.map(Into::into);
         if let Step::Reading(request) | Step::Listing { list: request, .. } = self.step {
             cx.store.abandon(request);
         }

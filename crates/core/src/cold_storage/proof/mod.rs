@@ -18,6 +18,7 @@ mod look;
 mod looker;
 mod probe;
 mod sightings;
+mod stand_in;
 mod trial;
 mod verdict;
 mod verifier;
@@ -29,6 +30,7 @@ use self::look::Look;
 use self::looker::Looker;
 use self::probe::Probe;
 use self::sightings::Sightings;
+use self::stand_in::StandIn;
 use self::trial::Trials;
 use self::verdict::Verdict;
 use self::verifier::Verifier;
@@ -110,6 +112,9 @@ pub(crate) struct Proof {
     sightings: Sightings,
     looker: Looker,
     last_index: LastIndex,
+    /// The node's newest index, with its key.
+    index: Option<(ObjectId, String)>,
+    stand_in: StandIn,
 }
 
 impl Proof {
@@ -137,6 +142,8 @@ impl Proof {
             sightings: Sightings::default(),
             looker: Looker::default(),
             last_index: LastIndex::default(),
+            index: None,
+            stand_in: StandIn::default(),
         }
     }
 
@@ -283,8 +290,20 @@ impl Proof {
         }
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context, last_index: Option<ObjectId>) {
-        self.is_disputed |= self.last_index.advance(cx, last_index);
+    /// Returns whether it has just found the store to be stale.
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        last_index: Option<ObjectId>,
+        has_actors: bool,
+    ) -> bool {
+        if self.index.as_ref().map(|it| it.0) != last_index {
+            self.index = last_index.map(|it| (it, it.key()));
+        }
+        let stand_in = self.stand_in.advance(cx, has_actors && last_index.is_none());
+        let key = self.index.as_ref().map(|it| it.1.as_str()).or(stand_in);
+        let has_turned_stale = self.last_index.advance(cx, key);
+        self.is_disputed |= has_turned_stale;
         self.sightings.advance(cx);
         self.is_disputed |= self.looker.advance(cx);
         if self.is_disputed {
@@ -310,6 +329,7 @@ impl Proof {
             self.probe.advance(cx);
             self.take_replies(cx);
         }
+        has_turned_stale
     }
 
     fn take_replies(&mut self, cx: &mut Context) {
@@ -342,17 +362,18 @@ impl Proof {
             }
             Step::Deleting(delete) if cx.store.reply(delete).is_some() => {
                 // A slow verifier may yet write its receipt.
-                self.written.retain(|_, number| *number == self.number);
+                self.written
+                    .retain(|key, number| *number == self.number || self.stand_in.keeps(key));
                 self.step = Step::Resting;
             }
             _ => {}
         }
     }
 
-    /// Spares its last challenge.
+    /// Spares its last challenge, and the one that may stand in for an index.
     fn delete(&mut self, cx: &mut Context, mut keys: Vec<String>) {
         let kept = challenge_key(cx.me.id, self.number);
-        keys.retain(|key| *key != kept);
+        keys.retain(|key| *key != kept && !self.stand_in.keeps(key));
         self.step = Step::Deleting(cx.request_for_proof(ObjectRequest::Delete { keys }));
     }
 
@@ -395,6 +416,8 @@ impl Proof {
         }
         self.was_outvoted = self.has_failed() && (self.was_outvoted || cx.store.is_proven);
         cx.store.is_proven = !self.has_failed();
+        let is_of_use = cx.store.is_proven && self.index.is_none();
+        self.stand_in.offer(cx, cx.store.challenge.clone().filter(|_| is_of_use));
         cx.repeat_requests();
         self.forget_answers(cx);
         self.step = Step::Decided(cx.after(cx.config.failure_timeout));

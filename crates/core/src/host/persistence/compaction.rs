@@ -1,4 +1,6 @@
 //! Uploads again the actors in objects that are mostly garbage, so that those can be deleted.
+//!
+//! The same walk finds the sleepers whose objects are missing, since their fetches fail.
 
 use std::collections::BTreeSet;
 
@@ -45,7 +47,8 @@ impl Storage {
             for (id, place) in rows {
                 let is_sparse =
                     place.extents().any(|it| self.compaction.objects.contains(&it.object));
-                if !is_sparse || !shards.is_at_home(id) {
+                if !is_sparse || !shards.is_at_home(id) || actors.get(id).is_some_and(Slot::is_lost)
+                {
                     continue;
                 }
                 self.compaction.bytes += u64::from(place.first.len);

@@ -82,11 +82,16 @@ impl Storage {
                 continue;
             };
             if let Err(why) = extents.and_then(|extents| slot.image.fill(extents)) {
+                // No checkpoint will upload it, so the walk must not wait for one.
+                if slot.is_asleep() && !slot.is_lost() {
+                    let bytes = slot.image.missing_bytes();
+                    self.compaction.bytes = self.compaction.bytes.saturating_sub(bytes);
+                }
                 lost.push((id, why));
                 continue;
             }
             cx.counters.fetches += 1;
-            match actors.note_loaded(id) {
+            match self.note_loaded(cx, actors, id) {
                 slot if slot.is_asleep() => {
                     self.upload_anew(id, slot);
                     self.checkpoints.note_awaited(slot.weight());
@@ -96,6 +101,20 @@ impl Storage {
             }
         }
         lost
+    }
+
+    /// Takes note of an image that has come into memory. A stale store may lack it.
+    pub(in crate::host) fn note_loaded<'a>(
+        &mut self,
+        cx: &Context,
+        actors: &'a mut Actors,
+        id: ActorId,
+    ) -> &'a mut Slot {
+        let slot = actors.note_loaded(id);
+        if cx.store.is_stale() {
+            self.upload_anew(id, slot);
+        }
+        slot
     }
 
     /// Whether the actor waits for an object that stays unreadable though the store works.

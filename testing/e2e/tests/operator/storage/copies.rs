@@ -10,10 +10,11 @@ use std::{
 
 use anyhow::{Result, ensure};
 use decant_core::api::operator::Standing;
+use decant_e2e::trader::Mint;
 use decant_harness::{check, cluster::Cluster, crowd::Crowd, eventually};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use super::{Teller, await_no_problem, await_problem, plan};
+use super::{Teller, await_no_problem, await_problem, packs, plan};
 use crate::command::{Exits, decant, has};
 
 const APART: &str = "its object store is not that of";
@@ -101,6 +102,28 @@ fn a_node_on_a_copy_is_listed_as_drained_only_once_that_was_ordered() -> Result<
     assert_eq!(decant(&cluster, "status --json").json(6)?["nodes"]["drained"], 0);
     decant(&cluster, "drain n4").exits_with(0)?;
     eventually(|| has(&decant(&cluster, "nodes").exits_with(0)?, "drained"))
+}
+
+#[test]
+fn a_node_that_is_killed_just_after_accept_store_loses_no_awake_actor() -> Result<()> {
+    let cluster = Cluster::start(plan(3).with(&["protocol.sleep_after_ms=600000"]))?;
+    copy_store(&cluster)?;
+    let teller = Teller::at(&cluster, "n1")?;
+    let mint = || teller.finish((0..50).map(|trader| teller.start(trader, Mint(1))));
+    mint()?;
+    // A second pack of one writer shows that its first checkpoint counts.
+    eventually(|| {
+        teller.finish((50..100).map(|trader| teller.start(trader, Mint(1))))?;
+        check!(packs(&cluster).len() > 3, "too little is stored")
+    })?;
+    let (store, copy) = (cluster.snapshots_dir(), cluster.data_dir("copy"));
+    renameat_with(CWD, &store, CWD, &copy, RenameFlags::EXCHANGE)?;
+    mint()?;
+    await_problem(&cluster, "lacks its last checkpoint")?;
+
+    decant(&cluster, "accept-store n1 n2 n3").exits_with(0)?;
+    cluster.kill("n3")?;
+    teller.expect_coins(0..50, 2)
 }
 
 /// The copy has the marker, but none of the sleepers.
