@@ -152,6 +152,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A link broke if its receiver left it unread for 2 s](an-unread-link-broke.md)
 - [A list that wasn't read came back in its default's order](an-unread-list-lost-its-order.md)
 - [A listing that failed passed for an empty one](a-failed-listing-passed-for-an-empty-one.md)
+- [A listing that lagged hid that disks had gone back](a-lagging-listing-hid-old-disks.md)
 - [A listing that merely took long was called an outage of the store](a-long-listing-was-called-an-outage.md)
 - [A little queued output excused all that a player had left unconfirmed](queued-output-excused-a-hoarder.md)
 - [A load had no more time than its save](a-load-had-no-more-time-than-its-save.md)
@@ -515,6 +516,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [One key in a player's body made a state unloadable](a-key-that-json-values-reserve.md)
 - [One key ran twice, for a backend and a player of one name](a-key-is-kept-apart-for-backends.md)
 - [One look at a flow blamed a client for its starved node](one-look-at-a-flow-blamed-the-client.md)
+- [One lost index made a salvage drop all later ones, and the log](a-lost-index-cost-all-later-ones.md)
 - [One lost link, or one node without the directory, stopped all collection of garbage](one-nodes-trouble-stopped-the-collector.md)
 - [One lost machine and one stall stopped a node's actors until an operator acted](own-restart-is-distrusted.md)
 - [One lost object cost a salvage its whole checkpoint](one-lost-object-cost-a-salvage-its-checkpoint.md)

@@ -360,7 +360,10 @@ impl Requests {
     /// Ends an upload that is taken to be in the cluster's store.
     pub(crate) fn confirm_upload(&mut self, id: RequestId) {
         if let Some(Open { request: ObjectRequest::Put { key, .. }, .. }) = self.open.remove(&id) {
-            (self.last_object, self.last_write) = (Some(key.clone()), Some(key));
+            // Such a mark is soon deleted, so it can't show later which store this was.
+            if !ObjectId::of(&key).is_some_and(ObjectId::is_succession) {
+                (self.last_object, self.last_write) = (Some(key.clone()), Some(key));
+            }
             self.replies.insert(id, Some(ObjectReply::Stored));
         }
     }

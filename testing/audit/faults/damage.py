@@ -82,7 +82,7 @@ def both_indexes(stage):
 def packs(stage):
     """Many actors' objects are spoiled while one node drains and another dies. No actor may wake with a wrong or empty state."""
     stage.promise(None)
-    keys = [key for key in stage.cluster.store.objects() if "/proofs/" not in key and not key.endswith(("-0", "-copy"))]
+    keys = [key for key in stage.cluster.store.objects() if "/proofs/" not in key and not key.endswith(("-0", "-copy", f"-{2**32 - 1}"))]
     spoiled_at = time.time()
     originals = spoil(stage, stage.random.sample(keys, len(keys) // 2))
     stage.sleep(3)

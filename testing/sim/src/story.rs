@@ -6,7 +6,7 @@ use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, check_actors, check_backlogs, check_channels, ensure};
 use crate::faults::Fault;
 use crate::game::{LONG_TIMER_MS, REPEATS, address, registrar};
-use crate::world::{Death, Happening, World, is_index};
+use crate::world::{Death, Happening, World, is_pack};
 
 /// How long a healed cluster has to come to rest, drains included.
 const PATIENCE: Micros = 90 * SECOND;
@@ -134,8 +134,8 @@ impl World {
 
     /// Only a running node has an index, and at rest each actor is in a few packs at most.
     fn surplus_objects(&self) -> Option<String> {
-        let (indexes, packs): (Vec<_>, Vec<_>) =
-            self.objects.stored.keys().partition(|key| is_index(key));
+        let (packs, indexes): (Vec<_>, Vec<_>) =
+            self.objects.stored.keys().partition(|key| is_pack(key));
         let nodes = self.running().into_iter().filter_map(|host| self.node_on(host));
         let nodes: Vec<_> = nodes.map(|node| node.to_string()).collect();
         if let Some(index) = indexes.iter().find(|key| !nodes.iter().any(|it| key.contains(it))) {

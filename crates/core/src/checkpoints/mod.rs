@@ -10,7 +10,7 @@
 //! last one, in the log's order, and at times a piece of the catalog (`chain`). Each begins with a copy of its
 //! `Checkpoint` record, so that it can be used even if the log is lost. It is uploaded under two
 //! keys, so that a recovery can do without either. The second copy waits until the cut is committed, so
-//! it also shows a recovery whether the log has gone back.
+//! it also shows a recovery whether the log has gone back. So does the mark of succession that goes with it.
 
 mod chain;
 mod garbage;
@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::ids::{ActorId, Index, Range};
 use crate::jobs::{JobResult, Packed};
 use crate::log::{INDEX_SEAL, Log, Record};
-use crate::object_layout::{Item, ObjectId, Packer, Place, Records, Wake};
+use crate::object_layout::{Item, Object, ObjectId, Packer, Place, Records, Wake};
 use crate::time::Instant;
 
 /// What a host has for the next checkpoint.
@@ -208,7 +208,8 @@ impl Checkpoints {
         cx.spawn(Lane::Bulk, move |_| JobResult::Checkpoint(pack(index, records, items, rows)));
     }
 
-    pub(crate) fn take_packed(&mut self, Packed { objects, places }: Packed) {
+    pub(crate) fn take_packed(&mut self, Packed { mut objects, places }: Packed) {
+        objects.extend(self.last_index().map(Object::succession_of));
         if let Some(under_way) = &mut self.under_way {
             under_way.objects = objects.iter().map(|object| (object.id, object.len)).collect();
             under_way.step = Step::Uploading(Upload::new(objects), places);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::context::Context;
-use crate::object_layout::Object;
+use crate::object_layout::{Object, ObjectId};
 use crate::requests::Mark;
 
 /// Objects that are being uploaded. Failed uploads are retried until they succeed.
@@ -12,7 +12,7 @@ use crate::requests::Mark;
 pub(crate) struct Upload {
     waiting: VecDeque<ObjectRequest>,
     putting: Vec<RequestId>,
-    /// The second copies of indexes, which wait for [`put_copies`](Self::put_copies).
+    /// The second copies of indexes and the marks of succession, which wait for [`put_copies`](Self::put_copies).
     copies: Vec<ObjectRequest>,
     /// When it asked for the check that keeps it from writing into a stale store.
     began: Option<Mark>,
@@ -21,10 +21,13 @@ pub(crate) struct Upload {
 impl Upload {
     pub(crate) fn new(objects: Vec<Object>) -> Self {
         let (mut waiting, mut copies) = (VecDeque::new(), Vec::new());
+        let (marks, objects): (Vec<_>, _) =
+            objects.into_iter().partition(|it| it.id.is_succession());
         for mut puts in objects.into_iter().map(Object::into_requests) {
             waiting.extend(puts.next());
             copies.extend(puts);
         }
+        copies.extend(marks.into_iter().flat_map(Object::into_requests));
         Self { waiting, putting: Vec::new(), copies, began: None }
     }
 
@@ -43,7 +46,9 @@ impl Upload {
             return false;
         }
         self.putting.retain(|put| !matches!(cx.store.reply(*put), Some(Some(ObjectReply::Stored))));
-        while self.putting.len() < cx.config.tuning.objects.puts_at_once
+        // A mark is a single byte, and not worth another round trip.
+        while (self.putting.len() < cx.config.tuning.objects.puts_at_once
+            || self.waiting.front().is_some_and(is_a_mark))
             && let Some(put) = self.waiting.pop_front()
         {
             self.putting.push(cx.request(put));
@@ -54,4 +59,8 @@ impl Upload {
     pub(crate) fn stop(&self, cx: &mut Context) {
         self.putting.iter().for_each(|put| cx.store.abandon(*put));
     }
+}
+
+fn is_a_mark(put: &ObjectRequest) -> bool {
+    matches!(put, ObjectRequest::Put { key, .. } if ObjectId::of(key).is_some_and(ObjectId::is_succession))
 }

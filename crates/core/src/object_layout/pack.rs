@@ -51,6 +51,11 @@ impl Object {
         Self { id, parts: Vec::new(), newest: Vec::new(), len: 0 }
     }
 
+    /// The mark that `index` has a successor. It has a byte, since other nodes look for an upload by reading one.
+    pub(crate) fn succession_of(index: ObjectId) -> Self {
+        Self { newest: vec![0], len: 1, ..Self::new(index.succession()) }
+    }
+
     /// Appends a checksum and then the bytes. The checksum also covers the actor's id, so a pointer
     /// to another actor's bytes is detected.
     pub(crate) fn seal(&mut self, actor: ActorId, bytes: &Rope) -> Extent {

@@ -11,6 +11,8 @@ use crate::version::{Since, Version};
 pub(crate) const PREFIX: &str = "snapshots/";
 /// Ends the key of an index's second copy.
 const COPY: &str = "-copy";
+/// The part that is no pack, but says that an index has a successor.
+const SUCCESSION: u32 = u32::MAX;
 
 /// The name of an object. It is never used twice, since a node's id is new at every start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +46,15 @@ impl ObjectId {
         let mut number = || fields.next()?.parse().ok();
         let id = Self { writer, written: number()?, checkpoint: number()?, part: number()? };
         id.keys().any(|it| it == key).then_some(id)
+    }
+
+    /// The object that is stored once the log has committed the index after this one. Its key is known without a listing.
+    pub(crate) fn succession(self) -> Self {
+        Self { part: SUCCESSION, ..self }
+    }
+
+    pub(crate) fn is_succession(self) -> bool {
+        self.part == SUCCESSION
     }
 
     /// The index whose second copy has this key.

@@ -3,6 +3,7 @@
 //! The replicas then agree with each other, so only others know better:
 //!
 //! - An index gets its second copy in the object store once the log has committed its checkpoint.
+//!   A listing may lag, so the index before it then gets a mark of *succession*, whose key the older log tells.
 //! - Each node that is sent an output of a batch is first told that the batch is committed. It is a *witness*.
 //!
 //! A log that lacks such a checkpoint or batch has lost committed turns.
@@ -51,31 +52,51 @@ impl Witnesses {
     }
 }
 
-/// A listing of the objects that a log's writer has stored.
+/// A look at the objects that a log's writer has stored.
 pub(super) struct RollbackCheck {
     listing: RequestId,
+    succession: Succession,
     /// A node that knows of a committed batch which no replica has.
     witness: Option<String>,
+}
+
+/// What is known of whether the log's last index has a successor.
+#[derive(Clone, Copy)]
+enum Succession {
+    Unasked,
+    Reading(RequestId),
+    Found(bool),
 }
 
 impl RollbackCheck {
     pub(super) fn new(cx: &mut Context, writer: NodeId, witness: Option<String>) -> Self {
         let listing = cx.request(ObjectRequest::List { prefix: format!("{PREFIX}{writer}-") });
-        Self { listing, witness }
+        Self { listing, succession: Succession::Unasked, witness }
     }
 
-    /// Judges the `state` that the whole log has given, once the listing has come.
+    /// Judges the `state` that the whole log has given, once the store has answered.
     pub(super) fn poll(
-        &self,
+        &mut self,
         cx: &mut Context,
         state: &RecoveredState,
     ) -> Option<Result<(), DataError>> {
+        self.succession = match (self.succession, state.last_index) {
+            (Succession::Unasked, Some(index)) => {
+                let key = index.succession().key();
+                Succession::Reading(cx.request(ObjectRequest::Get { key, range: None }))
+            }
+            (Succession::Unasked, None) => Succession::Found(false),
+            (Succession::Reading(get), _) => Succession::Found(cx.store.reply(get)?.is_some()),
+            (found, _) => found,
+        };
+        let Succession::Found(has_successor) = self.succession else { return None };
         let Some(ObjectReply::Listed(objects)) = cx.store.reply(self.listing)? else {
             unreachable!("a list is repeated until it is answered");
         };
         let mut committed = objects.iter().filter_map(|(key, _)| ObjectId::of_copy(key));
         // A log that was only just opened again names none of its earlier checkpoints, and holds no shard.
-        let went_back = !state.holds_nothing() && committed.any(|index| state.is_older_than(index));
+        let went_back = !state.holds_nothing()
+            && (has_successor || committed.any(|index| state.is_older_than(index)));
         let sign = match &self.witness {
             _ if went_back => "the object store has a later checkpoint".into(),
             Some(node) => format!("{node} has heard of later turns"),
@@ -86,5 +107,8 @@ impl RollbackCheck {
 
     pub(super) fn stop(&self, cx: &mut Context) {
         cx.store.abandon(self.listing);
+        if let Succession::Reading(get) = self.succession {
+            cx.store.abandon(get);
+        }
     }
 }

@@ -4,6 +4,8 @@
 //! It reads what the surviving replicas have, and then looks in the object store for an index that
 //! is newer still. An index may have been uploaded before the packs of its own checkpoint, so one
 //! that lacks any of those is the last resort. Any other object that is gone stops only its own actors.
+//!
+//! If an object of an index is lost, it reads past that `gap`, and takes what it doesn't know from the older indexes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,9 +26,10 @@ enum Step {
 pub(super) struct Salvage {
     dead: NodeId,
     step: Step,
-    from_log: RecoveredState,
+    /// The newest state so far.
+    best: RecoveredState,
     stored: BTreeSet<ObjectId>,
-    /// The dead node's indexes that are newer than `from_log` and yet to be tried, the newest last.
+    /// The dead node's indexes that may be of use and are yet to be tried, the newest last.
     indexes: Vec<ObjectId>,
     /// What the newest of them gave that lacks a pack of its own.
     last_resort: Option<RecoveredState>,
@@ -34,8 +37,15 @@ pub(super) struct Salvage {
 
 impl Salvage {
     pub(super) fn new(dead: NodeId, log: Reading) -> Self {
-        let (from_log, stored, indexes) = Default::default();
-        Self { dead, step: Step::Log(log), from_log, stored, indexes, last_resort: None }
+        let (best, stored, indexes) = Default::default();
+        Self {
+            dead,
+            step: Step::Log(log.skipping_gaps()),
+            best,
+            stored,
+            indexes,
+            last_resort: None,
+        }
     }
 
     pub(super) fn reading(&mut self) -> Option<&mut Reading> {
@@ -58,7 +68,7 @@ impl Salvage {
     ) -> Option<RecoveredState> {
         match &mut self.step {
             Step::Log(reading) => {
-                self.from_log = match reading.advance(cx, setup, budget) {
+                self.best = match reading.advance(cx, setup, budget) {
                     Ok(state) => state?,
                     Err(_) => reading.give_up(cx),
                 };
@@ -71,29 +81,37 @@ impl Salvage {
                     unreachable!("a list is repeated until it is answered");
                 };
                 self.stored = objects.iter().filter_map(|(key, _)| ObjectId::of(key)).collect();
-                let is_newer = |it: &&ObjectId| {
-                    it.writer == self.dead && it.part == 0 && self.from_log.is_older_than(**it)
+                let is_its = |it: &&ObjectId| {
+                    it.writer == self.dead && it.part == 0 && self.best.may_go_on_from(**it)
                 };
-                self.indexes = self.stored.iter().filter(is_newer).copied().collect();
+                self.indexes = self.stored.iter().filter(is_its).copied().collect();
                 self.indexes.sort_by_key(|index| index.checkpoint);
             }
             Step::Index(index, reading) => match reading.advance(cx, setup, budget) {
                 Ok(None) => return None,
-                Ok(Some(state)) => {
+                Ok(Some(mut state)) => {
                     let is_own = |it: &ObjectId| ObjectId { part: 0, ..*it } == *index;
-                    if state.objects().filter(is_own).all(|it| self.stored.contains(&it)) {
-                        return Some(state);
+                    if !state.objects().filter(is_own).all(|it| self.stored.contains(&it)) {
+                        self.last_resort.get_or_insert(state);
+                    } else {
+                        if self.best.is_older_than(*index) {
+                            std::mem::swap(&mut self.best, &mut state);
+                        }
+                        self.best.fill_gap_from(state);
+                        if !self.best.may_lack_actors() {
+                            return Some(std::mem::take(&mut self.best));
+                        }
                     }
-                    self.last_resort.get_or_insert(state);
                 }
                 Err(_) => reading.stop(cx),
             },
         }
-        let Some(index) = self.indexes.pop() else {
-            let last_resort = self.last_resort.take().filter(|_| self.from_log.holds_nothing());
-            return Some(last_resort.unwrap_or_else(|| std::mem::take(&mut self.from_log)));
+        let is_of_use = |it: &ObjectId| self.best.has_a_gap() || self.best.is_older_than(*it);
+        let Some(index) = self.indexes.pop().filter(is_of_use) else {
+            let last_resort = self.last_resort.take().filter(|_| self.best.holds_nothing());
+            return Some(last_resort.unwrap_or_else(|| std::mem::take(&mut self.best)));
         };
-        self.step = Step::Index(index, Reading::of_index(cx, index));
+        self.step = Step::Index(index, Reading::of_index(cx, index).skipping_gaps());
         None
     }
 

@@ -17,13 +17,13 @@ fn as_in_a_large_fleet(plan: &mut Plan) {
     plan.config.tuning.log.trim_gap_per_node = Duration::from_secs(80) / plan.nodes as u32;
 }
 
-#[test]
-fn disks_that_go_back_together_by_one_checkpoint_stop_their_actors() {
+fn go_back_by_one_checkpoint(listings_lag: bool) {
     tell_with(as_in_a_large_fleet, |world| {
         world.place(SAVED, 1)?;
         let (seat, dead) = (world.sit(SAVED)?, world.node_on(1).expect("it runs"));
         world.run_for(10 * SECOND)?;
         let old = Vec::from_iter(world.machines.iter().map(|it| it.disk.backup()));
+        let listed = world.objects.copy();
         world.ask(seat, Deed::Nothing)?;
         world.stand_up(seat)?;
         world.run_for(4 * SECOND + SECOND / 4)?;
@@ -31,6 +31,8 @@ fn disks_that_go_back_together_by_one_checkpoint_stop_their_actors() {
         world.operator.disk_lost = true;
         (0..5).try_for_each(|host| world.power_off(host))?;
         world.machines.iter_mut().zip(old).for_each(|(machine, old)| machine.disk = old);
+        let newer = world.objects.stored.keys().filter(|it| !listed.contains_key(*it));
+        world.objects.unlisted = newer.filter(|_| listings_lag).cloned().collect();
         (0..5).for_each(|host| world.start(host));
         world.run_for(10 * SECOND)?;
         let problems = world.all_problems()?;
@@ -38,11 +40,22 @@ fn disks_that_go_back_together_by_one_checkpoint_stop_their_actors() {
         ensure!(is_told, NothingLost, "the turn is lost without a word: {problems}");
 
         // The store has the turn, and the judge finds it in the salvaged actor.
+        world.objects.unlisted.clear();
         world.wait_until("the salvage doesn't end", |world| {
             world.order_salvage(dead);
             Ok(Some(world.all_problems()?).filter(|it| !it.is_empty()))
         })
     });
+}
+
+#[test]
+fn disks_that_go_back_together_by_one_checkpoint_stop_their_actors() {
+    go_back_by_one_checkpoint(false);
+}
+
+#[test]
+fn so_they_do_if_the_listings_of_the_store_lag() {
+    go_back_by_one_checkpoint(true);
 }
 
 /// The machines with a replica of n1's log, and the two others.

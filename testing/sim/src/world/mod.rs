@@ -33,7 +33,9 @@ use self::connections::{Flow, Socket};
 pub(crate) use self::disk::Disk;
 pub(crate) use self::machine::Machine;
 pub(crate) use self::machine::{Death, Process, name};
+#[cfg(test)]
 pub(crate) use self::objects::is_index;
+pub(crate) use self::objects::is_pack;
 pub(crate) use self::slowness::Slowness;
 use crate::agenda::{Agenda, Micros, SECOND};
 use crate::backups::Backups;

@@ -26,6 +26,8 @@ pub(crate) struct Objects {
     /// The objects whose reads fail, and those that can't be deleted.
     pub(crate) unreadable: BTreeSet<String>,
     pub(crate) undeletable: BTreeSet<String>,
+    /// In a story, those that listings don't show yet.
+    pub(crate) unlisted: BTreeSet<String>,
     /// The objects that are damaged or missing, as they were. The fault may be only in the reads, so a write replaces these too.
     pub(crate) damaged: BTreeMap<String, Bytes>,
     pub(crate) was_damaged: bool,
@@ -51,6 +53,11 @@ pub(crate) struct Objects {
 /// Whether this is the key of either copy of an index, rather than of a pack of images.
 pub(crate) fn is_index(key: &str) -> bool {
     key.trim_end_matches("-copy").ends_with("-0")
+}
+
+/// Whether this is the key of a pack of images, and neither of an index nor of the mark that one has a successor.
+pub(crate) fn is_pack(key: &str) -> bool {
+    !is_index(key) && !key.ends_with(&format!("-{}", u32::MAX))
 }
 
 /// Whether two writes of an object differ only where one has zeros. A late copy of either may land last.
@@ -106,6 +113,7 @@ impl Objects {
         (self.down_until, self.slow_until, self.flaky_until) = (0, 0, 0);
         (self.fails_gets, self.gets_take, self.puts_take) = (false, 0, 0);
         self.stored.append(&mut self.damaged);
+        self.unlisted.clear();
         (self.copies, self.swapped, self.unreadable, self.undeletable) = Default::default();
     }
 
@@ -142,7 +150,12 @@ impl Objects {
                 keys.retain(|key| !self.undeletable.contains(key));
                 serve(objects, request).and(denied)
             }
-            _ => serve(objects, request),
+            _ => serve(objects, request).map(|mut reply| {
+                if let ObjectReply::Listed(all) = &mut reply {
+                    all.retain(|(key, _)| !self.unlisted.contains(key));
+                }
+                reply
+            }),
         }
     }
 }

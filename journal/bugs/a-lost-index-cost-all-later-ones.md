@@ -1,0 +1,13 @@
+# One lost index made a salvage drop all later ones, and the log
+
+**Found by** a tester, a model.
+
+**How it showed.** Both copies of a small index in the middle of a chain were lost, and the node crashed. The salvage took about 100 actors back, and about 30 more halted, though the later indexes and the log were whole.
+
+**The cause.** A reading gave up at the first object that it couldn't have, and a salvage took only whole chains.
+
+**The fix.** A salvage reads past the gap. An actor that a later record gives anew has all its turns. Any other stays as before the gap, or as another index has it, and gets none of the log's turns, which might build on the lost place. A range that wasn't whole before the gap counts as held only if an older index has it, so no sleeper vanishes unsaid. The reported time is that before the gap. A living node also [replaces such an index](status-named-no-lost-sleeper.md).
+
+**The test.** `a_salvage_reads_the_later_indexes_and_the_log_past_a_lost_one`, and two tests of gaps in `recovery/state.rs`.
+
+**The cost.** A salvage with a gap keeps a set of the actors stored since, and may read several chains.
