@@ -149,4 +149,4 @@ one was tried again. A shorter wait beside drains would be one more rule for cho
 
 In seed 620030640, at cbac64e5, a drain ended while no other node could take a door, so the node kept its doors, which had no connections. A second later another node could. The drained node then
 opened an empty log to move a door, and was listed as draining again, while its status still said safe. The check calls that a breach of `NothingLost`, though the node had no actor and no other node's replica.
-A mend must decide who moves a drained node's doors, since a move needs its source's lease. It is a [known bug](../docs/known-issues.md#bugs). The check is unchanged, so a sweep can still meet it.
+A mend must decide who moves a drained node's doors, since a move needs its source's lease. It is a [known bug](../README.md#known-issues). The check is unchanged, so a sweep can still meet it.
