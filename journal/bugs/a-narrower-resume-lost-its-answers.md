@@ -17,7 +17,7 @@ Her ask had run, but failed with `expired`, and most pushes never came. A drain 
 **A wrong first try** used the default mark for "nobody". That is also the mark of a token without claims, so the attach would have taken an open session over. A test of the actor showed it.
 
 **The tests.** `a_client_that_comes_back_with_a_token_that_covers_less_gets_its_answers_and_no_more` on real nodes, and `an_actor_hears_that_a_client_has_come_back_with_a_token_that_no_longer_covers_it` in the gateway.
-The second used to expect a dismissal, and none for an expired token. Now the actor's word on the session's binding comes first for both.
+The second used to expect a dismissal, and none for an expired token. Now the actor's word on the session's binding comes first. Taking that for an expired token too was [a bug](an-expired-token-ended-a-live-session.md).
 
 **The cost.** If the session is still open at the resume, its deliveries come after one resend, in well under a second. `on_leave` then has `left`, as after a renewal, where it had `denied`.
 An idle actor with a closed session that has unconfirmed deliveries sleeps after three minutes, and not after half of one.

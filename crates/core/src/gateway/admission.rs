@@ -2,7 +2,7 @@
 //!
 //! Only what is new is refused. A socket that moves here and a channel that is resumed are taken
 //! whatever the limits say, so that no limit can hold up a drain or cost a message. A resume that
-//! the token doesn't cover is [withdrawn](super::withdrawal).
+//! the token doesn't cover is [withdrawn](super::withdrawal), or refused if the token has expired too.
 
 use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
 
@@ -11,6 +11,7 @@ use super::flight::Flight;
 use super::recall::Recall;
 use super::{Connection, Gateway, send};
 use crate::api::access::{Refused, SubjectId};
+use crate::api::client::Grant;
 use crate::api::operator::Notice;
 use crate::api::tuning::gateway::{BACKEND_CHANNELS, PLAYER_CHANNELS, PLAYER_JOINS, TRIAL};
 use crate::context::partition::Context;
@@ -85,7 +86,10 @@ impl Gateway {
             && (is_repeat
                 || connection.recall.is_some()
                 || connection.standing != Standing::Admitted);
-        let may_open = binding.is_some() || connection.grant.covers(actor);
+        // An expired token only continues what it had, so it must not read or end what it doesn't cover.
+        let is_current = |it: &Grant| !it.has_expired(cx.now.wall);
+        let may_withdraw = is_current(&connection.grant) || is_current(connection.own_grant());
+        let may_open = connection.grant.covers(actor) || (binding.is_some() && may_withdraw);
         let verdict = if may_open && connection.recall != Some(Recall::Stranger) {
             check_room(cx, connection, binding.is_some())
         } else {

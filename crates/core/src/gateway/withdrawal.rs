@@ -3,7 +3,7 @@
 //! Such a channel is *withdrawn*. It takes no more messages, and its actor closes the session behind all that it has
 //! committed for it. So its client learns exactly which messages have run, and gets their answers.
 //!
-//! A client may come back with that token before it has all. Its resume then speaks for *nobody*: it asks whether the
+//! A client may come back with that token before it has all. If the token is still good, its resume speaks for *nobody*: it asks whether the
 //! session exists, which wakes no sleeper, and attaches without claims. An actor takes such an attach only once the
 //! session is closed, and otherwise says that the claims are others. The gateway then has it withdraw the session.
 

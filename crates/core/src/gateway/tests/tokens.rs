@@ -66,6 +66,14 @@ fn an_actor_hears_that_a_client_has_come_back_with_a_token_that_no_longer_covers
         let grant = &mut it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant;
         (grant.actors, grant.claims) = (it.good.actors.clone(), "secret".into());
         it.resume(1);
+        if has_expired {
+            assert!(it.has_closed_as_expired());
+            assert!(it.connection().channels.is_empty());
+            it.hear(News::Reattach);
+            it.hear(News::OtherClaims(crate::ids::ClaimsMark::NOBODY));
+            assert_eq!(it.mail(), "", "an expired token must read and end nothing");
+            continue;
+        }
         it.tell(1);
         assert_eq!(it.mail(), "", "a made-up session must wake no sleeper, and end nothing");
         it.hear(News::Reattach);
