@@ -14,7 +14,7 @@ A reader on a node that stayed slow lost pushes once its actor retained three ti
 
 **Wait while the client keeps up with its node.** Chosen (`actor/clients/arrears.rs`). A gateway fetches 128 KiB for a channel that is behind in each of its round trips, and the echoes already measure those.
 A client that confirms as much in every eight of them is *awaited*. For an awaited client the actor runs no turn once it retains twice `retention_bytes`, or once arrears fill half of its node's pool.
-It still takes mail, so confirmations and handovers go on, and it still runs news of presence. A node that stands still has a growing round trip, so its readers stay awaited until it is declared dead.
+It still takes mail, so confirmations and handovers go on, and it still runs news of presence. A node that stands still has a growing round trip, so its readers stay awaited until it is declared dead, and for 30 s at most. Without etcd it is 3 s.
 
 ## What failed
 
@@ -31,9 +31,14 @@ So an actor now *catches up* for as long again as it has waited. In that time it
 
 **Rooms filled the pool together.** In the simulator, eight rooms went on when the node's hold ended, and one reader was closed before their reports came back, in three seeds of six. A visit now ends at each look that finds arrears.
 
+**The wait had no end in an outage of etcd,** where [nobody is declared dead](bugs/a-room-waited-for-a-dead-node.md). One bound of 3 s for all cases would have closed the readers of a living node whose mail is 12 s late.
+
+**The time to catch up [didn't move with the actor](bugs/a-room-moved-while-it-waited.md).** Sending it along would have needed a new format, and wouldn't outlast a crash. Catching up whenever timers are overdue
+would let a slow client keep them overdue, and so hold its room for good. So a new owner grants the time once, and more only while the actor gains on its timers.
+
 ## What is left
 
 - A node that delivers a client less than 128 KiB in eight round trips looks like a slow client. So does one whose mail is quick while only its clients' threads are starved.
 - A client that keeps just that pace behind a late node slows its room to it, for as long as the node is late.
-- If the backlog outlasts the time to catch up, or the actor moves meanwhile, the rest comes at once. It closes readers only if it is over `retention_bytes`.
+- If the time to catch up ends and the actor hasn't gained on its timers, the rest comes at once. It closes readers only if it is over `retention_bytes`.
 - A dead node's readers are away, and no actor waits for those.

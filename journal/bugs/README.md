@@ -7,6 +7,8 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A JSON client that sent a map back turned its key `None` into `Some("null")`](a-key-came-back-as-a-text.md)
 - [A JSON mirror took new bytes for a list of steps](a-json-mirror-took-bytes-for-steps.md)
 - [A Mono game crashed as it exited after closing its client](a-mono-game-crashed-as-it-exited.md)
+- [A room that moved while it waited closed its healthy readers](a-room-moved-while-it-waited.md)
+- [A room waited for a dead node in an outage of etcd](a-room-waited-for-a-dead-node.md)
 - [A Rust mirror could show lost turns after a rewind](a-rust-mirror-showed-lost-turns.md)
 - [A Rust mirror never went on after a view that its type couldn't hold](a-rust-mirror-never-asked-again.md)
 - [A Rust mirror stayed stale if its view came back unchanged](a-rust-mirror-stayed-stale.md)
@@ -379,6 +381,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An etcd whose writes took over 0.7 s counted as down](slow-etcd.md)
 - [An excuse for unread confirmations had no end](an-excuse-for-unread-confirmations-had-no-end.md)
 - [An expired token brought a lost right back](an-expired-token-brought-a-right-back.md)
+- [An expired token ended a live session](an-expired-token-ended-a-live-session.md)
 - [An expired token kept its connection for good, and held a drain up](a-put-off-join-kept-a-trial-going.md)
 - [An expired token locked its owner out](an-expired-token-locked-its-owner-out.md)
 - [An export lost a NaN's sign](an-export-lost-a-nans-sign.md)

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use crate::api::operator::Standing;
 use crate::api::tuning::actors::TIME_FOR_LATE_MAIL;
+use crate::api::tuning::credit::{LAGS_PER_PORTION, LONGEST_WAIT_FOR_A_PORTION};
+use crate::api::tuning::liveness::TIMEOUTS_STALLED;
 use crate::api::tuning::mail::{LATE_ECHO, STANDSTILL};
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -85,12 +87,18 @@ impl Echoes {
     }
 
     /// The same for each living node whose mail has lately been late, without a gap while it stays so.
+    ///
+    /// Actors wait for several of these, so each has an upper bound. Nobody is declared dead without the directory, so
+    /// a node then gets only the time that a frozen one would have had.
     pub(super) fn lags(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Duration)> {
-        let lags = self.nodes.iter().map(|(&node, Watched { latest_lag: (lag, until), .. })| {
-            (
-                node,
-                self.lag_of(cx, node).max(if cx.is_past(*until) { Duration::ZERO } else { *lag }),
-            )
+        let longest_wait = match cx.view.reachable {
+            true => LONGEST_WAIT_FOR_A_PORTION,
+            false => LONGEST_WAIT_FOR_A_PORTION.min(cx.config.failure_timeout * TIMEOUTS_STALLED),
+        };
+        let lags = self.nodes.iter().map(move |(&node, it)| {
+            let (lag, until) = it.latest_lag;
+            let latest = if cx.is_past(until) { Duration::ZERO } else { lag };
+            (node, self.lag_of(cx, node).max(latest).min(longest_wait / LAGS_PER_PORTION))
         });
         lags.filter(|&(node, lag)| {
             !lag.is_zero() && cx.view.member(node).is_some() && !cx.view.is_dead(node)

@@ -496,3 +496,66 @@ fn no_room_waits_for_a_client_that_does_not_read_though_its_node_is_late() {
         },
     );
 }
+
+/// Seats a listener at each of these nodes, in a room whose timers broadcast 200 KB a second for 30 s.
+fn listen_to_timers(world: &mut World, hosts: [usize; 2]) -> Result<[Seat; 2], Violation> {
+    world.place(ROOM, 0)?;
+    let speaker = world.sit_at(4, ROOM)?;
+    let [first, second] = hosts.map(|host| world.add_plain_player_at(host));
+    let listeners = [subscribe(world, first, ROOM)?, subscribe(world, second, ROOM)?];
+    for ms in (2000..32_000).step_by(100) {
+        let timer = Occasion::Timer { ms, repeats: false };
+        world.send_from(speaker, Deed::Later(timer, Deed::Shout(20_000).into()))?;
+    }
+    world.run_for(SECOND).map(|()| listeners)
+}
+
+fn until_all_timers_are_heard(world: &mut World, listener: Seat) -> Verdict {
+    let heard = |world: &World| world.log_of(listener).heard.len() - 1;
+    world.until("the end", |it| heard(it) == 300 || it.closing_code(listener).is_some())?;
+    let code = world.closing_code(listener);
+    ensure!(code.is_none(), Undisturbed, "it was closed as {code:?} after {}", heard(world));
+    Ok(())
+}
+
+fn one_second_of_timers(plan: &mut Plan) {
+    plan.config.retention_bytes = 256 << 10;
+    plan.config.checkpoint_interval = Duration::from_secs(4);
+}
+
+#[test]
+fn a_room_that_moves_while_it_waits_for_a_late_node_closes_no_reader() {
+    tell_with(one_second_of_timers, |world| {
+        let [late, healthy] = listen_to_timers(world, [1, 2])?;
+        world.put_off_mail(1, 22 * SECOND);
+        world.run_for(20 * SECOND)?;
+        world.place(ROOM, 3)?;
+        [healthy, late].into_iter().try_for_each(|it| until_all_timers_are_heard(world, it))
+    });
+}
+
+/// Nobody is declared dead without the directory.
+#[test]
+fn a_room_goes_on_in_an_outage_of_the_directory_without_a_listeners_frozen_node() {
+    tell_with(one_second_of_timers, |world| {
+        let [_, healthy] = listen_to_timers(world, [1, 2])?;
+        (0..5).for_each(|host| world.cut_directory(host, world.now() + 40 * SECOND));
+        world.run_for(SECOND)?;
+        world.machines[1].paused_until = world.now() + 35 * SECOND;
+        world.run_for(10 * SECOND)?;
+        let heard = world.log_of(healthy).heard.len();
+        ensure!(heard > 90, Progress, "it has {heard} of 100 broadcasts");
+        world.run_for(10 * SECOND)?;
+        until_all_timers_are_heard(world, healthy)
+    });
+}
+
+#[test]
+fn a_room_does_not_wait_for_good_for_a_living_node_that_takes_no_mail() {
+    tell_with(one_second_of_timers, |world| {
+        let [_, healthy] = listen_to_timers(world, [1, 2])?;
+        world.put_off_mail(1, 55 * SECOND);
+        world.run_for(25 * SECOND)?;
+        until_all_timers_are_heard(world, healthy)
+    });
+}

@@ -7,15 +7,20 @@
 //! its round trips. A session is *awaited* only while it confirms a portion in every few of those.
 //!
 //! All that has waited with the actor would then run at once, and outrun every reader. So it *catches up* for as long
-//! again, in which each holder counts as barely late.
+//! again, in which each holder counts as barely late. It gets more time for as long as it gains on its timers. Those
+//! also tell its next owner how far behind it is.
+
+use std::time::Duration;
 
 use super::session::Session;
+use super::sessions::Sessions;
 use crate::actor::turns::run::Run;
-use crate::actor::{Actor, Hold, Setup, Weights};
+use crate::actor::{Actor, Hold, Setup};
+use crate::api::tuning::actors::TIME_FOR_LATE_MAIL;
 use crate::api::tuning::credit::{LAGS_PER_PORTION, RETENTIONS_FOR_LATE_NODES};
 use crate::api::tuning::limits::MAX_RUNTIME_BYTES;
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::mail::LATE_ECHO;
+use crate::api::tuning::mail::{LATE_ECHO, STANDSTILL};
 use crate::time::{Instant, WallTime};
 
 #[derive(Debug, Default)]
@@ -43,6 +48,8 @@ pub(in crate::actor) struct Wait {
     look_at: Option<WallTime>,
     counted_at: Instant,
     catches_up_until: Instant,
+    /// How overdue its timers were when it last got time to catch up.
+    overdue: Duration,
 }
 
 impl Arrears {
@@ -86,23 +93,82 @@ impl Session {
     }
 }
 
+impl Sessions {
+    /// Whether so many `bytes` are kept for a client whose living holder has yet to attach to this owner.
+    fn owes_an_awaited_holder(&self, bytes: usize, setup: &Setup) -> bool {
+        let is_to_come = |it: &Session| {
+            it.awaits_holder()
+                && it.is_open()
+                && !it.is_away()
+                && !setup.dead.contains(&it.holder.node)
+        };
+        self.all.current().values().any(|it| is_to_come(it) && it.unread.bytes(&self.feed) > bytes)
+    }
+}
+
 impl Actor {
-    /// Decides whether it waits until its next look, now that it retains `all` this.
-    pub(super) fn wait_if_need_be(&mut self, run: &Run, all: Weights, awaited: Option<Awaited>) {
-        let limits = &run.runner.setup.retention;
+    /// On its first visit here, has it catch up if an earlier owner has left it overdue timers or arrears.
+    pub(in crate::actor) fn inherit_wait(&mut self, run: &Run) {
+        if std::mem::replace(&mut self.has_inherited_wait, true) || !self.has_sessions() {
+            return;
+        }
+        let (setup, overdue) = (run.runner.setup, self.overdue(run.time));
+        if overdue > STANDSTILL
+            || self.runtime.sessions.owes_an_awaited_holder(setup.retention.push_bytes, setup)
+        {
+            let catches_up_until = run.now + overdue.max(TIME_FOR_LATE_MAIL);
+            let (look_at, counted_at) = (Some(run.time), run.now);
+            self.wait = Some(Box::new(Wait { look_at, counted_at, catches_up_until, overdue }));
+        }
+    }
+
+    fn overdue(&self, time: WallTime) -> Duration {
+        self.runtime.next_due().map_or(Duration::ZERO, |(due, _)| time.since(due))
+    }
+
+    /// Gives it more time to catch up if it has gained on its timers. Behind a slow client it gains nothing.
+    pub(super) fn prolong_catching_up(&mut self, run: &Run) {
+        if self.wait.is_none() || self.catches_up(run.now) {
+            return;
+        }
+        let overdue = self.overdue(run.time);
+        let has_gained = |it: &Wait| overdue > LATE_ECHO && overdue + LATE_ECHO < it.overdue;
+        if let Some(wait) = self.wait.as_deref_mut().filter(|it| has_gained(it)) {
+            (wait.catches_up_until, wait.overdue) = (run.now + overdue.max(STANDSTILL), overdue);
+        }
+    }
+
+    /// Decides whether it waits until its next look, now that it retains `all` these pushes, and `theirs` for the
+    /// sessions that are `awaited`.
+    pub(super) fn wait_if_need_be(
+        &mut self,
+        run: &Run,
+        (all, theirs): (usize, usize),
+        awaited: Option<Awaited>,
+    ) {
+        let (setup, catches_up) = (run.runner.setup, self.catches_up(run.now));
+        let limits = &setup.retention;
         // The rest is for what piles up while a client changes nodes.
         let most = (limits.push_bytes * RETENTIONS_FOR_LATE_NODES).min(MAX_RUNTIME_BYTES / 2);
-        let awaited =
-            awaited.filter(|_| all.pushes > most || limits.holds.contains(&Hold::Arrears));
-        if awaited.is_none() && !self.catches_up(run.now) {
+        let awaited = if catches_up && self.runtime.sessions.owes_an_awaited_holder(most, setup) {
+            Some(Awaited::ForItsHolder)
+        } else {
+            // The time to catch up is lost on a wait that frees little.
+            let is_of_use = |it: &Awaited| *it == Awaited::ForItsHolder || theirs > all / 2;
+            let is_full = all > most || limits.holds.contains(&Hold::Arrears);
+            awaited.filter(|it| is_full && is_of_use(it))
+        };
+        if awaited.is_none() && !catches_up {
             self.wait = None;
             return;
         }
+        let overdue = self.overdue(run.time);
         let wait = self.wait.get_or_insert_default();
         wait.look_at = awaited.and(Some(run.time + TICK));
         if awaited == Some(Awaited::ForItsHolder) {
             let waited = run.now.since(std::mem::replace(&mut wait.counted_at, run.now)).min(TICK);
             wait.catches_up_until = wait.catches_up_until.max(run.now) + waited * 2;
+            wait.overdue = overdue;
         }
     }
 

@@ -184,6 +184,7 @@ impl Actor {
         if self.mailbox.sheds() {
             return;
         }
+        self.prolong_catching_up(run);
         let when = (run.now, self.catches_up(run.now));
         let (setup, sessions) = (run.runner.setup, &mut self.runtime.sessions);
         sessions.trim_feed();
@@ -193,6 +194,9 @@ impl Actor {
             self.mailbox.from_within.push_front(Input::Leave { session, why });
         }
         let awaited = shares.iter().filter_map(|it| it.awaited).max();
+        let allowance = setup.tuning.credit.session_allowance_bytes;
+        let theirs = shares.iter().filter(|it| it.awaited.is_some());
+        let theirs = theirs.fold(Sum::default(), |sum, it| sum.with(it, allowance)).bytes().pushes;
         let mut retained = add_up(setup, shares);
         // What only a round needs has the room that is left, and so closes nobody.
         let most = setup.retention.push_bytes.min(Shed::bound(order));
@@ -203,7 +207,7 @@ impl Actor {
             run.report.answered += growth;
         }
         sessions.meter = Meter { answers: retained.all.answers, ..Meter::default() };
-        self.wait_if_need_be(run, retained.all, awaited);
+        self.wait_if_need_be(run, (retained.all.pushes, theirs), awaited);
         run.report.retained = Some(retained);
     }
 }

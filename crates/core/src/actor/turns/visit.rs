@@ -403,6 +403,7 @@ impl Visit {
         };
         actor.resume(run);
         actor.rewind_if_need_be(run);
+        actor.inherit_wait(run);
         self.remedy.take_if(|it| {
             matches!(it.remedy, Remedy::Delete | Remedy::DeleteForGood)
                 && actor.outcome_if_spent(it.order, time).is_none()

@@ -111,6 +111,8 @@ pub(crate) const RETENTIONS_FOR_LATE_NODES: usize = 2;
 /// Beyond that it waits for a late node, but only for a client that confirms `paid_resend_bytes` in this many of that
 /// node's round trips. One that reads at once needs two or three.
 pub(crate) const LAGS_PER_PORTION: u32 = 8;
+/// It waits no longer than this for one such confirmation, however late the node is.
+pub(crate) const LONGEST_WAIT_FOR_A_PORTION: std::time::Duration = super::secs(30);
 /// One node's actors take as many of a player's messages, bytes and sessions as this many gateways allow.
 pub(crate) const GATEWAYS_PER_PLAYER: u64 = 2;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
