@@ -6,6 +6,7 @@
 
 **The fix.** The ends are found by brackets, and each element is parsed by itself, as a line is. After a lost quote the next record is the next line that begins in the same column. The batch is sent whatever ends the reading.
 
-**What is left.** If an element lacks a closing bracket, or a quote in an array of one line, nothing tells where it ends. The command then takes all before it, and says that the rest was swallowed.
+**What is left.** If an element lacks a closing bracket, or a quote in an array of one line, nothing tells where it ends. The command then names the lines of the file that it has passed over.
+At first it did so only at an array's end. A tester, a model, lost a bracket in `jq`'s output, and got "2 imported, 1 refused" for 100 records. That has `records_that_a_bad_one_takes_with_it_are_named_by_their_lines`.
 
 **The tests.** `a_bad_element_spoils_no_other` and `an_import_of_an_array_takes_all_but_its_bad_elements`.

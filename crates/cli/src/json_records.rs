@@ -10,7 +10,7 @@ pub(crate) fn records<'a>(mut text: impl BufRead + 'a) -> io::Result<(Records<'a
     if !matches!(text.fill_buf()?.trim_ascii_start(), [b'[', ..] | [b'{', b'\n' | b'\r', ..]) {
         return Ok((Box::new(text.split(b'\n')), true));
     }
-    let mut values = Values { text, is_in_array: false, column: 0 };
+    let mut values = Values { text, is_in_array: false, line: 1, column: 0 };
     Ok((Box::new(std::iter::from_fn(move || values.next().transpose())), false))
 }
 
@@ -18,7 +18,8 @@ pub(crate) fn records<'a>(mut text: impl BufRead + 'a) -> io::Result<(Records<'a
 struct Values<R> {
     text: R,
     is_in_array: bool,
-    /// That of the next byte.
+    /// Those of the next byte.
+    line: usize,
     column: usize,
 }
 
@@ -36,6 +37,7 @@ impl<R: BufRead> Values<R> {
 
     fn pass(&mut self, byte: u8) {
         self.text.consume(1);
+        self.line += usize::from(byte == b'\n');
         self.column = if byte == b'\n' { 0 } else { self.column + 1 };
     }
 
@@ -51,34 +53,51 @@ impl<R: BufRead> Values<R> {
         if !std::mem::take(&mut self.is_in_array) {
             return Ok(None);
         }
-        let why = "the array is cut short, or the record before lacks a bracket or a quote and has swallowed the rest";
+        let why = "the array is cut short, or the record before lacks a bracket and has swallowed the rest";
         Err(io::Error::new(io::ErrorKind::UnexpectedEof, why))
     }
 
+    /// A value without an end takes others with it, so its error names all that was passed over.
     fn value(&mut self) -> io::Result<Vec<u8>> {
-        let (column, mut value, mut depth, mut within) =
-            (self.column, Vec::new(), 0, Within::Brackets);
+        let (first, column) = (self.line, self.column);
+        if let Some(value) = self.read_to_its_end()? {
+            return Ok(value);
+        }
+        self.skip_to(column)?;
+        let rest = match self.peek()? {
+            Some(_) => format!("line {}", self.line - 1),
+            None => "its end".into(),
+        };
+        self.is_in_array &= self.peek()?.is_some();
+        let why = format!(
+            "it lacks a quote or a bracket, so no record was taken from line {first} of the file to {rest}"
+        );
+        Err(io::Error::new(io::ErrorKind::UnexpectedEof, why))
+    }
+
+    fn read_to_its_end(&mut self) -> io::Result<Option<Vec<u8>>> {
+        let (mut value, mut depth, mut within) = (Vec::new(), 0, Within::Brackets);
         while let Some(byte) = self.peek()? {
             within = match (within, byte) {
-                (Within::Text | Within::Escape, b'\n') => {
-                    return self.skip_to(column).map(|()| value);
-                }
+                (Within::Text | Within::Escape, b'\n') => break,
                 (Within::Text, b'\\') => Within::Escape,
                 (Within::Text, b'"') => Within::Brackets,
                 (Within::Text | Within::Escape, _) | (Within::Brackets, b'"') => Within::Text,
-                (Within::Brackets, b',' | b']' | b'\n') if depth == 0 && !value.is_empty() => break,
+                (Within::Brackets, b',' | b']' | b'\n') if depth == 0 && !value.is_empty() => {
+                    return Ok(Some(value));
+                }
                 (Within::Brackets, _) => Within::Brackets,
             };
             self.pass(byte);
             value.push(byte);
             match (within, byte) {
                 (Within::Brackets, b'{' | b'[') => depth += 1,
-                (Within::Brackets, b'}' | b']') if depth <= 1 => break,
+                (Within::Brackets, b'}' | b']') if depth <= 1 => return Ok(Some(value)),
                 (Within::Brackets, b'}' | b']') => depth -= 1,
                 _ => {}
             }
         }
-        Ok(value)
+        Ok(None)
     }
 
     /// After a lost quote, brackets mean nothing. The next record begins a line, in the column of the last.
@@ -99,7 +118,7 @@ impl<R: BufRead> Values<R> {
 #[test]
 fn a_bad_element_spoils_no_other() {
     let sound = |text: &str| {
-        let all = records(text.as_bytes()).unwrap().0.map(Result::unwrap);
+        let all = records(text.as_bytes()).unwrap().0.map(Result::unwrap_or_default);
         Vec::from_iter(all.map(|it| {
             serde_json::from_slice::<serde_json::Value>(&it).is_ok_and(|it| it["a"] == 1)
         }))
@@ -112,6 +131,18 @@ fn a_bad_element_spoils_no_other() {
     ] {
         assert_eq!(sound(text), [true, false, true], "{text}");
     }
+}
+
+#[test]
+fn records_that_a_bad_one_takes_with_it_are_named_by_their_lines() {
+    let errors = |text: &str| {
+        let all = records(text.as_bytes()).unwrap().0.filter_map(Result::err);
+        String::from_iter(all.map(|it| it.to_string()))
+    };
+    let lost_bracket = errors("{\n \"a\": 1\n}\n{\n \"a\": 2\n{\n \"a\": 3\n}\n");
+    assert!(lost_bracket.ends_with("from line 4 of the file to its end"), "{lost_bracket}");
+    let lost_quote = errors("[{\n \"a\": 1\n}, {\n \"a: 2\n}, {\n \"a\": 3\n}\n]\n");
+    assert!(lost_quote.ends_with("from line 3 of the file to line 7"), "{lost_quote}");
 }
 
 #[test]

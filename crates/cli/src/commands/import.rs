@@ -173,7 +173,7 @@ impl<'a> Importer<'a> {
                 Ok(line) => line,
                 Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {
                     self.refuse(number, why.to_string());
-                    break;
+                    continue;
                 }
                 Err(why) => {
                     self.send(batch).await?;
