@@ -63,7 +63,9 @@ fn lesser_tokens_get_a_right_answer_or_a_refusal() -> Result<()> {
 
     has(&lesser("actor list --beside table/7").exits_with(0)?, "/seat/ada/table/7")?;
     has(&lesser("shapes").exits_with(0)?, "table")?;
-    for line in ["export".into(), format!("backup {}", crate::backups::url(stage, "one"))] {
+    for line in
+        ["export".into(), "doctor".into(), format!("backup {}", crate::backups::url(stage, "one"))]
+    {
         let said = lesser(&line).exits_with(4)?;
         check!(!said.contains("later cut") && !said.contains("Attempt"), "{said}")?;
     }

@@ -53,6 +53,10 @@ impl Examined<'_> {
 impl Doctor {
     pub(crate) async fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
         let Cluster { entry, .. } = access.connect().await?;
+        // A lesser token could examine no node, and would so find nothing wrong with any.
+        if let Err(why @ ClientError::ReadOnly) = Offset::measure(&entry).await {
+            return Err(why.into());
+        }
         let (fleet, mut findings) = (entry.fleet().await?, Findings::default());
         for problem in &fleet.problems {
             for node in &problem.nodes {
