@@ -4,6 +4,7 @@ Each entry says how the bug showed, what caused it, how it was mended, which tes
 its entry, and among the [known issues](../../docs/known-issues.md).
 
 - [A C# client with TLS lost its connection with no fault](monos-pong-met-a-send.md)
+- [A client that kept changing its heartbeat interval took its node's memory](changing-heartbeats-took-memory.md)
 - [A JSON client that sent a map back turned its key `None` into `Some("null")`](a-key-came-back-as-a-text.md)
 - [A JSON mirror took new bytes for a list of steps](a-json-mirror-took-bytes-for-steps.md)
 - [A Mono game crashed as it exited after closing its client](a-mono-game-crashed-as-it-exited.md)

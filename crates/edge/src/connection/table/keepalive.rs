@@ -46,16 +46,24 @@ impl Keepalive {
     fn quiet_time(&self) -> Duration {
         self.interval.unwrap_or(LONGEST_IDLE) - SLACK
     }
+
+    /// Returns the time of a new look, if the planned one is too late. The old one stays in the table until it is due.
+    /// So the new one is early enough for any interval, and a client can cause only about one a second.
+    fn set_interval(&mut self, interval: Duration, now: Instant) -> Option<Instant> {
+        self.interval = Some(interval.min(LONGEST_IDLE));
+        (now + self.quiet_time() < self.look_at).then(|| {
+            self.look_at = now + SHORTEST_INTERVAL - SLACK;
+            self.look_at
+        })
+    }
 }
 
 impl Table {
     pub(crate) fn start_heartbeats(&mut self, id: ConnectionId, interval: Duration) -> bool {
         let connection = find(&mut self.slots, id).filter(|_| interval >= SHORTEST_INTERVAL);
         let Some(connection) = connection else { return false };
-        let interval = interval.min(LONGEST_IDLE);
-        if connection.keepalive.interval.replace(interval).is_none_or(|old| interval < old) {
-            self.plan_keepalive(id, self.last_flush);
-        }
+        let look_at = connection.keepalive.set_interval(interval, self.last_flush);
+        self.keepalive_looks.extend(look_at.map(|at| Reverse((at, id))));
         true
     }
 
@@ -98,5 +106,18 @@ impl Table {
             }
             self.plan_keepalive(id, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_that_keeps_changing_its_interval_causes_one_look() {
+        let now = Instant::now();
+        let mut keepalive = Keepalive { look_at: now + LONGEST_IDLE, ..Keepalive::new(now) };
+        let intervals = (1000..24_000).rev().flat_map(|ms| [24_000, ms]).map(Duration::from_millis);
+        assert_eq!(intervals.filter_map(|it| keepalive.set_interval(it, now)).count(), 1);
     }
 }
