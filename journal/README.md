@@ -130,6 +130,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Credit](credit.md): paying for output before it is queued, and where a backlog waits. *Partly superseded.*
 - [Flow control](flow-control.md): windows, credit and retention, in place of guessing who is slow.
 - [Waiting for late nodes](waiting-for-late-nodes.md): why an actor waits for a slow node and for no slow client, and the burst that followed.
+- [Two seeds in which a player never finished](two-stalled-seeds.md): an unlucky balancer in the simulator, and a node without the directory that could not prove its store.
 - [Messages in flight](flight.md): why an overloaded cluster stopped answering, and what an owner tells its gateways.
 - [Starvation](starvation.md): the costs that don't shrink with a node's CPU time, and what each cut gained.
 - [Lateness](lateness.md): the frames and links that a late cluster made, and why a starved node lost its connections.

@@ -70,5 +70,5 @@ One showed [a bug that was still there](bugs/a-silent-name-server-took-the-store
 The product's code was that of b4372860, in a release build, on an otherwise idle machine. Its lead author started these runs; the audit's episodes and judge are the independent tester's.
 
 - **The audit** passed 21 episodes in two runs, with the seeds 3785431593 and 771721240, and 649,000 acknowledged messages. They were the storm, all faults in a move of sockets, four faults behind a fence, three of real-time matches, and five more.
-- **Of 10,500 fresh seeds,** from 804000000 on, one failed. In 804004182 a player of a group's member can't finish during a lasting fault. It repeats, passes at 95dc6524, and was not traced. The run ends there, so its record was not judged.
+- **Of 10,500 fresh seeds,** from 804000000 on, one failed. In 804004182 a player of a group's member can't finish during a lasting fault. It repeats, passes at 95dc6524, and was [traced later](two-stalled-seeds.md). The run ends there, so its record was not judged.
 - The extended recorder and the bugs' cases were not repeated.

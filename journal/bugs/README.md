@@ -703,3 +703,5 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Writing a whole index took the tags twice again](a-whole-index-doubled-the-tags.md)
 - [A pool of the chart couldn't replace the nodes' `nodeSelector`, or empty a value](a-pool-merged-its-selector.md)
 - [One small node stopped the large ones from evening out their doors](a-small-node-kept-doors-uneven.md)
+- [An import gave a lost image up before it had the new one](a-replacing-import-gave-the-image-up-first.md)
+- [An actor that slept for lack of memory lost its last deliveries](a-crowded-out-actor-lost-its-last-deliveries.md)

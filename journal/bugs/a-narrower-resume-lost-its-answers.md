@@ -22,4 +22,4 @@ The second used to expect a dismissal, and none for an expired token. Now the ac
 **The cost.** If the session is still open at the resume, its deliveries come after one resend, in well under a second. `on_leave` then has `left`, as after a renewal, where it had `denied`.
 An idle actor with a closed session that has unconfirmed deliveries sleeps after three minutes, and not after half of one.
 
-**What stays.** If a node short of memory has put the actor to sleep by the time of the resume, the channel is closed as `expired`.
+**What stayed** was [an actor that slept for lack of memory](a-crowded-out-actor-lost-its-last-deliveries.md).

@@ -22,7 +22,9 @@ If the operator knows only the id, the blank actor has a made-up address until m
 
 **The tests.** `scenes/lost_counters.rs`, where six letters of three ran before the fix, and two tests of lost images in `actor/tests.rs`.
 
-**What is left.** The loss is remembered for a day, for longer while a node is dead, and for another day after a restore. A writer that stays halted for longer can still repeat a letter.
-So can one whose acknowledgement a broken link has lost, if its receiver falls asleep and is given up before the writer's next try, which is due within seconds.
+**A wrong first try** remembered the loss for a day, for longer while a node was dead, and for another day after a restore. A writer that stayed halted for longer still repeated its letters.
+The loss is now never forgotten, which needs no clock. `the_tombstone_of_a_lost_image_sleeps_and_outlasts_any_halt_of_its_writers` shows that.
 
-**The cost.** Version 21: five bytes in a later copy of a letter, and a field in the blank actor. Each outlet has 16 more bytes of memory. The tombstone stays for a day. An operator must discard or retry the parked letters.
+**What is left.** A writer can still repeat a letter whose acknowledgement a broken link has lost, if its receiver falls asleep and is given up before the writer's next try, which is due within seconds.
+
+**The cost.** Version 21: five bytes in a later copy of a letter, and a field in the blank actor. Each outlet has 16 more bytes of memory. The tombstone stays for good, with its address, as after a deletion for good. An operator must discard or retry the parked letters.

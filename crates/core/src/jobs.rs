@@ -49,8 +49,8 @@ pub(crate) enum JobResult {
     Fallback(JobId, Vec<Bytes>),
     Fetch(Errand, Fetched),
     Inspection(Ticket, Box<Result<Inspection, DataError>>),
-    /// Whether an import's dump can be read.
-    Trial(Ticket, Result<(), String>),
+    /// The image that an import is to put in the place of a lost one.
+    Replacement(Ticket, Result<bytes::Bytes, crate::api::operator::Refusal>),
     Labels(Vec<(ActorId, Relabelled)>),
     Checkpoint(Packed),
     /// The long tails of a dead node's log.

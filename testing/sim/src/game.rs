@@ -279,6 +279,12 @@ impl Game for Witness {
         state::open(self, self.version_of_kind(address), Some(state))
     }
 
+    /// Only stories import. The dump's size stands for its state.
+    fn import(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        self.history().loads += 1;
+        state::with_ballast(self, self.version_of_kind(address), state)
+    }
+
     fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String> {
         state::fold(self, state, patches)
     }

@@ -147,6 +147,18 @@ pub(crate) fn open(
     })
 }
 
+/// An actor that has had no turn, and yet has this ballast.
+pub(crate) fn with_ballast(
+    witness: &Witness,
+    version: u32,
+    ballast: &[u8],
+) -> Result<Box<dyn Instance>, LoadError> {
+    let state = State { ballast: ballast.to_vec().into(), ..State::default() };
+    let (root, mut whole) = (Shadowed::new(Old { state, rank: 0 }), vec![version as u8]);
+    root.write_whole(&mut whole, MAX_STATE_BYTES).map_err(|it| LoadError::Broken(text(it)))?;
+    open(witness, version, Some(&whole))
+}
+
 fn check(witness: &Witness, way: &str, root: &mut impl Root) {
     let (state, new) = root.parts();
     let found = (state.fingerprint(), new.map(|(_, turns)| *turns));

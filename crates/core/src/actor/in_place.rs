@@ -59,7 +59,6 @@ impl Actor {
         if !setup.keeps_closed_streams {
             runtime.letters.age_closed(setup, 1, ageing.time);
         }
-        runtime.letters.age_lost_counters(setup, ageing.time);
         let may_sleep = ageing.is_idle && !runtime.sessions.any_open();
         let sweeps = if may_sleep { 0 } else { setup.sweeps_to_expire + 1 };
         runtime.letters.sweep();

@@ -562,22 +562,13 @@ fn in_place_of_a_lost_one(at: WallTime, was_awake: bool) -> Actor {
 }
 
 #[test]
-fn the_tombstone_of_a_lost_image_sleeps_for_a_day_and_outlasts_that_only_for_a_dead_node() {
-    let (mut setup, mut actor) = (Node::new().setup, in_place_of_a_lost_one(WallTime(0), false));
-    let crate::object_layout::Wake::ToForget(sleep) = actor.wake(WallTime(0)) else { panic!() };
-    let due = sleep.due.unwrap();
-    assert!(actor.is_at_rest() && due.since(WallTime(0)) >= Duration::from_secs(24 * 3600));
-    let is_blank =
-        [(WallTime(due.0 - 1), false), (due, true), (due, false)].map(|(time, keeps)| {
-            setup.keeps_closed_streams = keeps;
-            actor.age(
-                &setup,
-                super::Ageing { time, steady_time: time, is_idle: true },
-                &mut Vec::new(),
-            );
-            actor.is_blank()
-        });
-    assert_eq!(is_blank, [false, false, true]);
+fn the_tombstone_of_a_lost_image_sleeps_and_outlasts_any_halt_of_its_writers() {
+    let (setup, mut actor) = (Node::new().setup, in_place_of_a_lost_one(WallTime(0), false));
+    let time = WallTime(0) + Duration::from_secs(1000 * 24 * 3600);
+    actor.age(&setup, super::Ageing { time, steady_time: time, is_idle: true }, &mut Vec::new());
+    assert!(!actor.is_blank(), "it has forgotten the loss");
+    let crate::object_layout::Wake::ToForget(sleep) = actor.wake(time) else { panic!() };
+    assert!(actor.is_at_rest() && sleep.due.is_none());
 }
 
 #[test]
@@ -634,7 +625,7 @@ fn an_import_runs_no_migration_that_is_closed_and_blames_one_that_runs() {
         let dump = format!(r#"{{"actor": "text/1", "version": {version}, "state": "a"}}"#);
         let dump = serde_json::from_str(&dump).unwrap();
         let import = crate::api::dumps::Import { dump, replace: true, from_backup: false };
-        super::image::dump::try_dump(&setup, &mut worker, &import).map(|()| worker.0)
+        try_import(&setup, &mut worker, import).map(|()| worker.0)
     };
     // A state begins with its version.
     let (old, new) = (b'0', b'1');
@@ -643,13 +634,29 @@ fn an_import_runs_no_migration_that_is_closed_and_blames_one_that_runs() {
     assert_eq!([MIGRATE, LOAD].map(|closed| import(new, closed)), [Ok(vec![]), Ok(vec![])]);
 }
 
+fn try_import(
+    setup: &Setup,
+    worker: &mut dyn Worker,
+    import: crate::api::dumps::Import,
+) -> Result<(), String> {
+    use crate::api::actors::{OrderedRemedy, Remedy};
+
+    let blank = Actor::new(import.dump.actor.clone());
+    let ordered = OrderedRemedy { remedy: Remedy::Import(import.into()), order: None };
+    let when = (WallTime(0), 0, &Default::default());
+    match Actor::image_after_import(blank, (setup, worker), &ordered, when) {
+        Err(crate::api::operator::Refusal::BadImport(why)) => Err(why),
+        other => other.map(drop).map_err(|why| panic!("{why:?}")),
+    }
+}
+
 #[test]
 fn a_backups_state_gets_none_of_an_imports_leniency() {
     let is_taken = |from_backup| {
         let dump = r#"{"actor": "text/1", "version": 1, "state": "?"}"#;
         let dump = serde_json::from_str(dump).unwrap();
         let import = crate::api::dumps::Import { dump, replace: true, from_backup };
-        super::image::dump::try_dump(&Node::new().setup, &mut Unwatched, &import).is_ok()
+        try_import(&Node::new().setup, &mut Unwatched, import).is_ok()
     };
     assert!(is_taken(false) && !is_taken(true));
 }

@@ -64,3 +64,13 @@ fn asks_may_be_made_again_only_while_all_their_receivers_know_them() {
     assert!(!covers(5000, 1130, 5010), "its first asks were forgotten before it was lost");
     assert!(!covers(90_000, 1010, 90_010), "a day has passed");
 }
+
+/// Such a part of a job isn't begun again, so its actors miss the run.
+#[test]
+#[should_panic(expected = "it is not begun again")]
+fn known_issue_a_part_that_a_salvage_loses_after_half_a_minute_is_begun_again() {
+    let at = |seconds: u64| WallTime(seconds * 1_000_000);
+    let known = Remembered { session_timeout: Duration::from_secs(120), last_salvage: at(1100) };
+    assert!(known.covers(at(1000), at(1029), at(1110)));
+    assert!(known.covers(at(1000), at(1040), at(1110)), "it is not begun again");
+}

@@ -5,12 +5,14 @@
 
 use std::collections::VecDeque;
 use std::ops::Deref;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::actors::{Slot, State};
 use super::{Host, Journal};
 use crate::actor::Report;
+use crate::api::actors::OrderedRemedy;
 use crate::api::tuning::log::PIECE_BYTES;
 use crate::api::tuning::turns::LARGE_BYTES;
 use crate::api::work::JobId;
@@ -28,6 +30,8 @@ pub(super) enum Then {
     Follow(Bytes),
     /// This image came from the source of a move.
     Arrive(Box<Image>),
+    /// This image takes the place of a lost one, whose actor has this remedy.
+    Replace(Box<Image>, Arc<OrderedRemedy>),
 }
 
 struct Write {
@@ -154,8 +158,8 @@ impl Host {
         bytes: Bytes,
         then: Then,
     ) {
-        let payload =
-            if matches!(then, Then::Arrive(_)) { Payload::Image } else { Payload::Entries };
+        let is_image = matches!(then, Then::Arrive(_) | Then::Replace(..));
+        let payload = if is_image { Payload::Image } else { Payload::Entries };
         if matches!(then, Then::Report(_)) {
             self.actors.enter(id, State::Writing);
         }
@@ -182,6 +186,14 @@ impl Host {
     }
 
     fn write_piece(&mut self, cx: &mut Context, log: &mut Journal, mut write: Write) {
+        if let Then::Replace(_, ordered) = &write.then {
+            let id = write.pieces.actor;
+            if !self.awaits_replacement(id, ordered) {
+                return cx.discard(write);
+            } else if write.pieces.is_at_the_last() {
+                self.give_up_image(cx, log, id);
+            }
+        }
         log.append_piece(&mut write.pieces);
         if !write.pieces.is_done() {
             return self.writes.queue.push_back(write);
@@ -226,6 +238,13 @@ impl Host {
             Then::Arrive(image) => {
                 self.storage.add_slot(&mut self.actors, id, Slot::new(*image, None));
                 self.follow(id, Bytes::new());
+            }
+            Then::Replace(image, _) => {
+                let mut slot = Slot::new(*image, Some(true));
+                slot.last_batch = log.next_batch();
+                self.storage.add_slot(&mut self.actors, id, slot);
+                self.storage.index.doubt(id, None);
+                self.actors.make_ready(id);
             }
         }
     }

@@ -301,7 +301,7 @@ impl HostPartition {
             }
             JobResult::Labels(labels) => host.take_labels(cx, log, job, labels),
             JobResult::Inspection(ticket, found) => host.take_inspected(cx, ticket, *found),
-            JobResult::Trial(ticket, verdict) => host.take_trial(ticket, verdict),
+            JobResult::Replacement(ticket, image) => host.take_replacement(ticket, image),
             _ => unreachable!("a host starts no other job"),
         }
     }

@@ -109,6 +109,10 @@ impl Pieces {
         self.rest.is_empty()
     }
 
+    pub(crate) fn is_at_the_last(&self) -> bool {
+        self.rest.len() <= PIECE_BYTES
+    }
+
     /// Appends the record of the next piece.
     pub(crate) fn write_next(&mut self, out: &mut Vec<u8>) {
         let Self { actor, payload, total, .. } = *self;

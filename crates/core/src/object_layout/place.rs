@@ -121,7 +121,7 @@ pub(crate) enum Wake {
     Later(Sleep),
     Never,
     /// It is a tombstone that only remembers streams of letters and receipts, and wakes to forget them. One that is deleted
-    /// for good is never due.
+    /// for good, or whose image was given up, is never due.
     ToForget(Sleep),
 }
 

@@ -147,3 +147,24 @@ fn a_backends_queries_and_calls_without_a_key_need_no_store() -> Result<()> {
     ensure!(hung < 10, "most queries have failed");
     eventually(|| check!(post(cluster, shop, "ledger/2/enter", "", entry)?.0 == 200, "no answer"))
 }
+
+/// Its one deduplicator sleeps in the store, as above.
+#[test]
+#[should_panic(expected = "the player's call is not answered")]
+fn known_issue_a_players_call_without_a_key_needs_no_store() {
+    let plan = decant_harness::cluster::Plan { arguments: vec!["ledger".into()], ..crate::plan(3) };
+    let cluster = &Cluster::start(plan.with(&HASTE)).unwrap();
+    let (ann, entry) = (&cluster.token("ann", &["*"], false), r#"{"writer": "ann", "number": 1}"#);
+    let enter = |path| check!(post(cluster, ann, path, "", entry)?.0 == 200, "no answer");
+    eventually(|| enter("ledger/1/enter")).unwrap();
+    eventually(|| {
+        let actors = decant(cluster, "actor list").exits_with(0)?;
+        check!(!actors.contains("awake"), "{actors}")
+    })
+    .unwrap();
+
+    let bare = cluster.data_dir("mount-point");
+    std::fs::create_dir(&bare).unwrap();
+    renameat_with(CWD, cluster.snapshots_dir(), CWD, &bare, RenameFlags::EXCHANGE).unwrap();
+    enter("ledger/2/enter").expect("the player's call is not answered");
+}

@@ -37,6 +37,8 @@ pub(crate) struct Players {
     pub(crate) next_hangs: bool,
     /// How many there were when the run's end took every node's power. Some were still connected.
     pub(crate) before_blackout: usize,
+    /// In a story, whether the tokens of new connections cover no actor.
+    pub(crate) have_narrow_tokens: bool,
 }
 
 struct Player {
@@ -87,6 +89,7 @@ impl Players {
             origin: Instant::now(),
             next_hangs: false,
             before_blackout: 0,
+            have_narrow_tokens: false,
         }
     }
 

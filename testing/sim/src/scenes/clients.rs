@@ -825,3 +825,21 @@ fn a_large_message_gets_credit_while_smaller_ones_use_up_the_pool_of_input() {
         Ok(())
     });
 }
+
+/// It takes about half a second to find a node late, and what piles up until then counts against the reader.
+#[test]
+#[should_panic(expected = "it was closed as Some(TooSlow)")]
+fn known_issue_a_reader_outlasts_a_burst_just_after_its_node_has_become_late() {
+    tell_with(small_backlogs, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.put_off_mail(1, 2 * SECOND);
+        for _ in 0..5 {
+            broadcast(world, speaker, 100)?;
+            world.run_for(SECOND / 10)?;
+        }
+        world.run_for(4 * SECOND)?;
+        let code = world.closing_code(listener);
+        ensure!(code.is_none(), Undisturbed, "it was closed as {code:?}");
+        Ok(())
+    });
+}

@@ -1,14 +1,15 @@
 //! An operator gives up an image that the store has lost, and the actor's counters of letters with it.
 
-use decant_core::api::actors::{ActorName, Remedy};
+use decant_core::api::actors::{ActorName, Condition, Remedy};
+use decant_core::api::dumps::Import;
 use decant_core::api::operator::Command;
 
 use super::stage::{A_ROUND, KEEPER, SAVED, Seat, plan, seeds};
 use crate::Trace;
-use crate::agenda::SECOND;
+use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::{Deed, address};
-use crate::world::{Host, World};
+use crate::world::{Host, World, is_index};
 
 const WRITER: u32 = KEEPER;
 const RECEIVER: u32 = SAVED;
@@ -102,4 +103,44 @@ fn a_letter_that_has_waited_for_a_lost_sleeper_runs_once_that_is_reset() {
         ensure!(fates == [(4, 0), (5, 0)], OnceInOrder, "{fates:?} ran and are parked");
         Ok(())
     });
+}
+
+/// The object is back after the crash.
+#[test]
+fn a_crash_leaves_a_lost_actor_that_is_being_replaced_with_its_old_state_or_its_new_one() {
+    let sizes = [100, 3_000_000];
+    let crashes = [1, 2, 4, 8, 16, 32, 2000].map(|it| it * MILLISECOND);
+    for (bytes, crash) in sizes.into_iter().flat_map(|bytes| crashes.map(|it| (bytes, it))) {
+        tell_unjudged(|world| {
+            let name = ActorName::Address(address(RECEIVER));
+            world.place(RECEIVER, RECEIVERS_HOME)?;
+            world.ask_and_let_sleep(RECEIVER, Deed::Resize(10_000))?;
+            world.run_for(A_ROUND)?;
+            let lost = Vec::from_iter(world.objects.stored.extract_if(.., |it, _| !is_index(it)));
+            world.objects.was_damaged = true;
+            let dump = serde_json::json!({
+                "actor": address(RECEIVER), "version": 1, "state": "x".repeat(bytes)
+            });
+            let dump = serde_json::from_str(&dump.to_string()).expect("it is a dump");
+            let loads = world.history().loads;
+            let import = Import { dump, replace: true, from_backup: false };
+            world.operator.shown = None;
+            world.order(RECEIVERS_HOME, Command::Treat(name, Remedy::Import(import.into())));
+            world.until("the reading of the dump", |world| world.history().loads > loads)?;
+            world.run_for(crash)?;
+            let is_confirmed = matches!(world.operator.shown, Some(Ok(_)));
+            world.power_off(RECEIVERS_HOME)?;
+            world.objects.stored.extend(lost);
+            world.run_for(2 * A_ROUND)?;
+
+            let shown = world.show(address(RECEIVER))?.map(|it| it.summary);
+            let lives = |it: &_| matches!(it, Condition::Awake | Condition::Asleep);
+            let size = shown.as_ref().filter(|it| lives(&it.condition)).map(|it| it.bytes as usize);
+            let has = |bytes| size.is_some_and(|it| (bytes..bytes + 5000).contains(&it));
+            let is_right = has(bytes) || (has(10_000) && !is_confirmed);
+            ensure!(is_right, NothingLost, "a crash after {crash} µs leaves {shown:?}");
+            ensure!(is_confirmed || crash < SECOND, Progress, "the import has no answer");
+            Ok(())
+        });
+    }
 }

@@ -1152,3 +1152,31 @@ fn a_drain_does_not_wait_for_a_node_that_was_slow_a_while_ago() {
         },
     );
 }
+
+/// It knows most of its verifiers only by their old ids, and so can't prove its store again. Its log then fills.
+#[test]
+#[should_panic(expected = "too few other nodes say that they see")]
+fn known_issue_a_node_without_the_directory_takes_checkpoints_after_its_neighbours_restarts() {
+    let adjust = |plan: &mut Plan| (plan.nodes, plan.config.log_limit_bytes) = (6, 64 << 10);
+    tell_with(adjust, |world| {
+        world.place(SAVED, 2)?;
+        let seat = world.sit_at(2, SAVED)?;
+        world.machines[2].handicap.lacks_directory = true;
+        world.stir_watch(2);
+        for host in 3..6 {
+            world.power_off(host)?;
+            world.start(host);
+            world.run_for(5 * SECOND)?;
+        }
+        let served = (0..10).try_for_each(|_| world.ask(seat, Deed::Resize(20_000)));
+        assert!(served.is_ok(), "the restarts alone have stopped it");
+        world.machines[1].handicap.lacks_store = true;
+        for _ in 0..60 {
+            world.send_from(seat, Deed::Resize(20_000))?;
+            world.run_for(SECOND / 2)?;
+        }
+        let problems = world.status(2)?.problems;
+        ensure!(world.is_answered(seat), Progress, "it has stopped: {problems:?}");
+        Ok(())
+    });
+}

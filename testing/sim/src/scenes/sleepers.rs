@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use decant_core::api::actors::{ActorName, Remedy};
+use decant_core::api::actors::{ActorName, Condition, Remedy};
 use decant_core::api::operator::{Command, Reply};
 use decant_core::api::orders::{Order, OrderId};
 use decant_core::api::tags::Query;
 use decant_wire::Code;
 
 use super::releases::upgrade;
-use super::stage::{A_ROUND, SAVED, tell_balanced, tell_with, tell_with_any_hosts};
+use super::stage::{A_ROUND, KEEPER, SAVED, tell_balanced, tell_with, tell_with_any_hosts};
 use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
@@ -150,13 +150,13 @@ fn a_kind_with_few_tags_keeps_them_on_nodes_that_are_full_of_others() {
 }
 
 /// One node founds the cluster, and has room for a third of the tags.
-#[test]
-fn a_restore_keeps_its_founder_within_the_budget() {
+fn restore_within(most_bytes: u64) {
     let adjust = |plan: &mut Plan| {
         four_nodes_nearly_full_of_tags(plan);
-        plan.nodes = 5;
+        (plan.nodes, plan.config.rebalance) = (5, true);
     };
-    tell_balanced(adjust, |world| {
+    tell_with(adjust, |world| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
         world.use_each(0..TAGGED)?;
         world.begin_backup(0);
         world.until("the backup", |world| world.backups.finished.is_some())?;
@@ -170,7 +170,7 @@ fn a_restore_keeps_its_founder_within_the_budget() {
             restored.run_for(SECOND / 50)?;
             for host in restored.running() {
                 let used = restored.status(host)?.memory.used_bytes;
-                ensure!(used < 2 * BUDGET, Contract, "n{host} takes {used} bytes");
+                ensure!(used < most_bytes, Contract, "n{host} is over its budget: {used} bytes");
             }
         }
         restored.wait_until("the restored cluster doesn't settle", World::unrest)?;
@@ -181,6 +181,18 @@ fn a_restore_keeps_its_founder_within_the_budget() {
             Ok((used < u64::from(TAGGED) * 400).then(|| format!("they take {used} bytes")))
         })
     });
+}
+
+#[test]
+fn a_restore_keeps_its_founder_within_the_budget() {
+    restore_within(2 * BUDGET);
+}
+
+/// The rows alone are more than that.
+#[test]
+#[should_panic(expected = "is over its budget")]
+fn known_issue_the_founder_of_a_restore_holds_only_the_rows_that_fit() {
+    restore_within(BUDGET);
 }
 
 #[test]
@@ -355,5 +367,56 @@ fn actors_that_wait_for_a_release_leave_their_room_to_the_others() {
         ensure!(world.awake_bytes(HOME)? < 50_000, Progress, "their images stay in memory");
         world.ask_and_let_sleep(MATCH, Deed::Nothing)?;
         world.come_forward_again()
+    });
+}
+
+#[test]
+#[should_panic(expected = "is listed as Some(Asleep)")]
+fn known_issue_a_tombstone_that_sleeps_with_parked_inputs_is_listed_as_ended() {
+    tell_with(
+        |_| {},
+        |world| {
+            world.ask_and_let_sleep(SAVED, Deed::Tell(KEEPER, Deed::OnlyIn(2).into()))?;
+            for _ in 0..100 {
+                let summary = world.show(address(KEEPER))?.map(|it| it.summary);
+                let shown = summary.filter(|it| it.parked_inputs == 1).map(|it| it.condition);
+                ensure!(shown == Some(Condition::Ended), Contract, "it is listed as {shown:?}");
+                world.run_for(SECOND / 10)?;
+            }
+            Ok(())
+        },
+    );
+}
+
+/// Each room closes its player's channel behind an answer, while the player is away. Together they are twice the budget.
+#[test]
+fn actors_that_leave_memory_keep_their_last_deliveries_for_a_token_that_no_longer_covers_them() {
+    const ROOMS: u32 = 16;
+    let adjust = |plan: &mut Plan| with_budget(plan, 4 * ROOMS, 400_000);
+    tell_with(adjust, |world| {
+        let mut seats = Vec::new();
+        for room in (0..ROOMS).map(|it| 3 + 4 * it) {
+            world.place(room, HOME)?;
+            let seat = world.sit(room)?;
+            world.ask(seat, Deed::Resize(50_000))?;
+            world.stop_reading(seat.player, true);
+            world.send_from(seat, Deed::Both(Deed::Push.into(), Deed::Kick.into()))?;
+            world.run_for(SECOND / 10)?;
+            world.player_vanishes(seat.player);
+            seats.push(seat);
+        }
+        world.run_for(2 * A_ROUND)?;
+        ensure!(!seats.iter().any(|it| world.is_answered(*it)), Contract, "one has read its last");
+        world.players.have_narrow_tokens = true;
+        for seat in seats {
+            world.player_returns(seat.player)?;
+            world.stop_reading(seat.player, false);
+            world.until("the close", |world| world.closing_code(seat).is_some())?;
+            let code = world.closing_code(seat);
+            let has_all = world.is_answered(seat) && code == Some(Code::Ended);
+            ensure!(has_all, NothingLost, "a channel is closed as {code:?} without its answer");
+        }
+        world.players.have_narrow_tokens = false;
+        Ok(())
     });
 }

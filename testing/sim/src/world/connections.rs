@@ -156,12 +156,24 @@ impl World {
         live.map(|(id, socket)| (id, socket.host))
     }
 
+    /// The balancer draws any machine, even one that is off. But its health checks have noticed that by the time a
+    /// player's library has given up four dials in a row, which takes 45 s.
+    fn balance(&mut self, player: usize) -> Host {
+        let drawn = self.rng.choice(self.staying()).expect("some always stay");
+        let dials = self.flows.iter().rev().filter(|it| it.player == player);
+        let given_up = dials.take_while(|it| it.sockets.is_empty());
+        if self.node_on(drawn).is_some() || given_up.take(4).count() < 4 {
+            return drawn;
+        }
+        let mut healthy = self.staying();
+        healthy.retain(|it| self.node_on(*it).is_some());
+        self.rng.choice(healthy).unwrap_or(drawn)
+    }
+
     pub(crate) fn connect(&mut self, player: usize, link: Link, url: &str) -> FlowId {
         let pool = &self.plan.config.doors;
         let to = match url {
-            BALANCER if pool.doors.is_empty() => {
-                Destination::Machine(self.rng.choice(self.staying()).expect("some always stay"))
-            }
+            BALANCER if pool.doors.is_empty() => Destination::Machine(self.balance(player)),
             BALANCER => Destination::Door(pool.doors[self.rng.usize(..pool.doors.len())]),
             _ => match pool
                 .doors
@@ -305,7 +317,8 @@ impl World {
                 Some(ClientFrame::Hello { token, session, epoch, window, clock }) => {
                     (self.flows[flow].greeted, self.flows[flow].resumes) =
                         (true, session.is_some());
-                    let grant = Grant::unrestricted(token);
+                    let mut grant = Grant::unrestricted(token);
+                    grant.actors.retain(|_| !self.players.have_narrow_tokens);
                     // It goes on in its subject's partition, under a new id.
                     self.flows[flow].lot = grant.payer().subject.lot();
                     let passed =

@@ -13,14 +13,14 @@ use super::state::{GameRunner, State};
 use crate::actor::inputs::parking::Unrun;
 use crate::actor::turns::run::Run;
 use crate::actor::turns::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
-use crate::actor::{Actor, RuntimeState, Setup, address_in};
+use crate::actor::{Actor, RuntimeState, address_in};
 use crate::api::actors::ActorName;
 use crate::api::dumps::{Dump, DumpedTimer, Import, Json, Lines, Wanted};
 use crate::api::errors::DataError;
 use crate::api::game::{Output, Repeat, check_size};
 use crate::api::operator::Refusal;
 use crate::api::tuning::limits::SHORTEST_PERIOD;
-use crate::api::work::{LOAD, MIGRATE, Worker};
+use crate::api::work::{LOAD, MIGRATE};
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{ActorId, AddressKey};
 use crate::object_layout::Snapshot;
@@ -142,15 +142,6 @@ impl Actor {
         }
         Ok(())
     }
-}
-
-/// Says why an import of this dump would be refused, without any actor.
-pub(crate) fn try_dump(
-    setup: &Setup,
-    worker: &mut dyn Worker,
-    import: &Import,
-) -> Result<(), String> {
-    read(&mut GameRunner::new(setup, worker), import, WallTime::default()).map(drop)
 }
 
 /// The dump's state, and the outputs that set its timers.

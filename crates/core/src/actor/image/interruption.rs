@@ -58,7 +58,6 @@ impl RuntimeState {
         // A stream carries fewer than one letter a microsecond, so the time in microseconds is
         // above every number that it has used.
         self.letters.skip_to(time.0);
-        self.letters.renew_lost_counters(time);
         self.skip_missed_firings(time);
     }
 }

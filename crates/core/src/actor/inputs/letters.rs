@@ -55,6 +55,7 @@ pub(in crate::actor) struct Letters {
 }
 
 /// How much of an actor's letters a receiver may leave unacknowledged, before it is backlogged.
+#[derive(Default)]
 pub(crate) struct LetterRoom {
     pub(crate) usual: usize,
     /// The room at the `laggards`, which hold more than their share of the node's pool.
@@ -262,17 +263,6 @@ impl Letters {
     pub(in crate::actor) fn drop_needless_repetition(&self, letter: &mut Letter) {
         if self.lost.get().is_none() {
             letter.repetition = Since::default();
-        }
-    }
-
-    pub(in crate::actor) fn renew_lost_counters(&mut self, now: WallTime) {
-        self.lost = self.lost.map(|it| it.renewed(now));
-    }
-
-    /// A writer on a dead node can't close its streams, so the loss isn't forgotten meanwhile.
-    pub(in crate::actor) fn age_lost_counters(&mut self, setup: &Setup, now: WallTime) {
-        if !setup.keeps_closed_streams && self.lost.get().is_some_and(|it| it.kept_until <= now) {
-            self.lost = Since::default();
         }
     }
 

@@ -3,10 +3,11 @@
 //! Acknowledgements aren't logged, so a writer that moves or is recovered sends letters again that ran long ago.
 //! Without the counters nothing tells those from new ones. So each later copy of a letter says how old it may be, and
 //! the actor parks those that may have run.
+//!
+//! A writer can be halted for any time, so the actor never forgets the loss.
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::tuning::calls::RECEIPTS_KEPT;
 use crate::mail::Letter;
 use crate::time::WallTime;
 
@@ -16,18 +17,11 @@ pub(crate) struct LostCounters {
     at: WallTime,
     /// Whether the actor was awake, so that its last acknowledgements may never have left.
     was_awake: bool,
-    /// A writer that runs closes its idle streams within minutes. This allows for one that is stopped.
-    pub(in crate::actor) kept_until: WallTime,
 }
 
 impl LostCounters {
     pub(crate) fn new(at: WallTime, was_awake: bool) -> Self {
-        Self { at, was_awake, kept_until: at + RECEIPTS_KEPT }
-    }
-
-    /// The same after a restore, which brings the writers back as they were, however long ago that was.
-    pub(super) fn renewed(self, now: WallTime) -> Self {
-        Self { kept_until: now + RECEIPTS_KEPT, ..self }
+        Self { at, was_awake }
     }
 
     pub(super) fn may_have_counted(&self, letter: &Letter) -> bool {

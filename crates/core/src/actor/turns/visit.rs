@@ -71,6 +71,7 @@ pub(crate) struct Visit {
 }
 
 /// What the node allows a visit's turns.
+#[derive(Default)]
 pub(crate) struct Terms {
     /// See [`Turn::steady_time`](crate::api::game::Turn::steady_time).
     pub(crate) steady_time: WallTime,

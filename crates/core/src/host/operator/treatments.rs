@@ -5,18 +5,21 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use decant_wire::Address;
 
-use crate::actor::{Actor, LostCounters, try_dump};
+use crate::actor::{Actor, LostCounters, Terms};
 use crate::api::actors::{ActorName, OrderedRemedy, ParkedAction, ParkedOrder, Remedy};
 use crate::api::errors::Halt;
 use crate::api::operator::{MORE_MEMORY, Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::api::work::Lane;
 use crate::context::Context;
+use crate::host::writes::Then;
 use crate::host::{Host, Journal};
 use crate::ids::{ActorId, Range};
 use crate::jobs::JobResult;
+use crate::object_layout::{Image, Snapshot};
 use crate::time::Instant;
 use crate::version::Since;
 
@@ -31,14 +34,17 @@ pub(super) struct Treatment {
     is_under_way: bool,
     /// Why the actor has turned the remedy down.
     refusal: Option<Refusal>,
-    trial: Trial,
+    replacement: Replacement,
 }
 
-/// A lost image is given up before any visit, so a worker first tries the dump that is to replace it.
-enum Trial {
+/// The image that an import puts in the place of a lost one. That may yet come back, so it is given up only in the batch
+/// that completes the new one.
+enum Replacement {
     NotBegun,
-    Running,
-    Ended(Result<(), String>),
+    /// A worker imports into a blank actor.
+    BeingMade,
+    Made(Result<Bytes, Refusal>),
+    BeingWritten,
 }
 
 /// The outcome of a remedy, or `None` while it is pending.
@@ -63,13 +69,13 @@ impl Host {
             address,
             is_under_way: false,
             refusal: None,
-            trial: Trial::NotBegun,
+            replacement: Replacement::NotBegun,
         });
     }
 
-    pub(crate) fn take_trial(&mut self, ticket: Ticket, verdict: Result<(), String>) {
+    pub(crate) fn take_replacement(&mut self, ticket: Ticket, image: Result<Bytes, Refusal>) {
         if let Some(it) = self.commands.treatments.iter_mut().find(|it| it.ticket == ticket) {
-            it.trial = Trial::Ended(verdict);
+            it.replacement = Replacement::Made(image);
         }
     }
 
@@ -189,39 +195,23 @@ impl Host {
         // Errors may pass, and only the image knows of a deletion for good, or can run `on_delete`.
         let is_lost =
             slot.is_lost() || (*remedy == Remedy::Reset && self.storage.fetches_in_vain(id));
-        let may_give_up = match (remedy, &treatment.trial) {
-            _ if !is_lost || !remedy.ends_actor() => false,
-            (Remedy::Import(import), Trial::NotBegun) => {
-                let (setup, import, ticket) =
-                    (self.setup.clone(), import.clone(), treatment.ticket);
-                cx.spawn(Lane::Bulk, move |worker| {
-                    JobResult::Trial(ticket, try_dump(&setup, worker, &import))
-                });
-                treatment.trial = Trial::Running;
-                false
-            }
-            (_, Trial::Running) => false,
-            (_, Trial::Ended(Err(why))) => {
-                slot.remedy = None;
-                return Some(Err(Refusal::BadImport(why.clone())));
-            }
-            _ => true,
-        };
         if slot.is_lost() && !remedy.ends_actor() {
             slot.remedy = None;
             still_stopped.map(Err)
-        } else if may_give_up && !is_late && self.shards.is_at_home(id) {
-            cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
+        } else if self.writes.any_in(Range::only(id)) && is_lost {
+            None
+        } else if is_lost && remedy.ends_actor() && !is_late && self.shards.is_at_home(id) {
             let was_awake = slot.image.bytes() > 0 || self.storage.was_awake_when_stored(id);
             let counters =
                 Since::new(cx.view.version(), LostCounters::new(cx.clock.time(), was_awake));
             let address = treatment.address.clone().or_else(|| slot.address.clone());
-            self.forget(cx, log, id);
-            self.actors.group_sizes.forget(Range::only(id));
-            // A blank actor takes its place, to bear the order, and the mark or the imported state.
-            let Some(blank) = Actor::in_place_of_a_lost_one((id, address), counters) else {
-                return Some(Ok(()));
-            };
+            let blank = Actor::in_place_of_a_lost_one((id, address), counters);
+            if let Remedy::Import(_) = remedy {
+                return self.replace(cx, log, treatment, blank.expect("a dump has an address"));
+            }
+            self.give_up_image(cx, log, id);
+            // A blank actor takes its place, to bear the order and the mark.
+            let Some(blank) = blank else { return Some(Ok(())) };
             self.create(log, id, blank);
             self.actors.get_mut(id).expect("it was just made").remedy = Some(ordered);
             self.actors.make_ready(id);
@@ -232,5 +222,60 @@ impl Host {
         } else {
             None
         }
+    }
+
+    /// Takes the next step of an import whose actor's image is lost.
+    fn replace(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Journal,
+        treatment: &mut Treatment,
+        blank: (Actor, Snapshot),
+    ) -> Progress {
+        let (id, ticket, ordered) = (treatment.actor, treatment.ticket, treatment.ordered.clone());
+        match std::mem::replace(&mut treatment.replacement, Replacement::BeingMade) {
+            // A write is dropped if its actor's shard is in a move.
+            Replacement::NotBegun | Replacement::BeingWritten => {
+                let group = self.size_of_group(id).filter(|_| self.actors.is_tombstone(id));
+                let is_group_full = group.is_some_and(|it| it.is_full());
+                let terms = Terms { version: cx.view.version(), is_group_full, ..Terms::default() };
+                let (setup, time, seed) = (self.setup.clone(), cx.clock.time(), cx.random.u64(..));
+                cx.spawn(Lane::Bulk, move |worker| {
+                    let when = (time, seed, &terms);
+                    let image = Actor::image_after_import(blank, (&setup, worker), &ordered, when);
+                    JobResult::Replacement(ticket, image)
+                });
+            }
+            Replacement::BeingMade => {}
+            Replacement::Made(Err(why)) => {
+                self.actors.get_mut(id).expect("it has the remedy").remedy = None;
+                return Some(Err(why));
+            }
+            Replacement::Made(Ok(bytes)) => {
+                let image = Image::decode(bytes.clone()).expect("it was just encoded");
+                treatment.replacement = Replacement::BeingWritten;
+                self.write(cx, log, id, bytes, Then::Replace(image.into(), ordered));
+                cx.wake_now();
+            }
+        }
+        None
+    }
+
+    /// Whether the actor's image is still lost, and may be replaced now for this remedy.
+    pub(in crate::host) fn awaits_replacement(&self, id: ActorId, by: &Arc<OrderedRemedy>) -> bool {
+        let remedy =
+            self.actors.get(id).filter(|it| it.is_lost()).and_then(|it| it.remedy.as_ref());
+        remedy.is_some_and(|it| Arc::ptr_eq(it, by)) && self.shards.is_at_home(id)
+    }
+
+    pub(in crate::host) fn give_up_image(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Journal,
+        id: ActorId,
+    ) {
+        cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
+        self.forget(cx, log, id);
+        self.actors.group_sizes.forget(Range::only(id));
     }
 }

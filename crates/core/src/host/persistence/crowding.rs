@@ -116,8 +116,8 @@ impl Storage {
         }
     }
 
-    /// Takes an actor out of memory that only waits for its letters to be acknowledged, or prepares for that. Their
-    /// receivers may need the room that it holds. It stays awake, and is fetched again as after a recovery.
+    /// Takes an actor out of memory that only waits for its letters or its last deliveries to be confirmed, or prepares
+    /// for that. Others may need the room that it holds. It stays awake, and is fetched again as after a recovery.
     pub(in crate::host) fn page_out(&mut self, parts: &mut Parts, id: ActorId) {
         let slot = parts.actors.get_mut(id).filter(|it| !it.expects_work());
         let Some(slot) = slot.filter(|it| it.snapshot_job == SnapshotJob::None) else { return };

@@ -27,9 +27,7 @@ impl Slot {
             let may_sleep = self.is_crowded_out() && actor.only_remembers() && !actor.is_blank();
             return may_sleep.then_some(Wake::ToForget(Sleep { due, parked: 0, time }));
         }
-        // A token that has expired, or no longer covers it, could not wake it for those.
-        let is_awaited = !self.is_crowded_out() && actor.owes_last_deliveries();
-        (!is_awaited && has_time_to_sleep(cx, actor)).then(|| actor.wake(cx.clock.time()))
+        has_time_to_sleep(cx, actor).then(|| actor.wake(cx.clock.time()))
     }
 
     /// Whether it could sleep, if it closed its streams of letters.
