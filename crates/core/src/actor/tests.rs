@@ -572,6 +572,24 @@ fn the_tombstone_of_a_lost_image_sleeps_and_outlasts_any_halt_of_its_writers() {
 }
 
 #[test]
+fn an_export_has_an_actor_that_has_learnt_its_address_since_its_snapshot() {
+    use crate::api::dumps::{Lines, Wanted};
+
+    let (mut actor, mut entries) = (in_place_of_a_lost_one(WallTime(0), false), Vec::new());
+    let state = [&decant_data::header::header(1, true)[..], &[0xc0]].concat().into();
+    let snapshot = Snapshot { runtime: actor.encode_runtime_state(), state };
+    actor.learn_its_address([&"room/7".parse().unwrap()].into_iter(), &mut entries);
+    let image = (snapshot, Rope::from(Bytes::from(entries)));
+    let counts =
+        [Wanted::All, Wanted::Kind("room".into()), Wanted::Kind("bank".into())].map(|it| {
+            let mut lines = Lines::default();
+            lines.add(&it, crate::ids::ActorId(7), Ok(image.clone()));
+            lines.actors
+        });
+    assert_eq!(counts, [1, 1, 0]);
+}
+
+#[test]
 fn an_export_has_a_timer_that_waits_for_room() {
     let mut node = Node::new();
     wait_for_room_with(&mut node, "pay");

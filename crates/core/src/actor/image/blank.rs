@@ -21,6 +21,10 @@ use crate::version::Since;
 
 const NAMELESS: &str = "decant.lost";
 
+pub(super) fn is_made_up(address: &Address) -> bool {
+    address.kind() == NAMELESS
+}
+
 impl Actor {
     /// There is none for an unknown address, unless it has to know that its `counters` are lost.
     pub(crate) fn in_place_of_a_lost_one(
@@ -65,7 +69,7 @@ impl Actor {
         entries: &mut Vec<u8>,
     ) {
         if self.runtime.letters.lost.get().is_some()
-            && self.address().kind() == NAMELESS
+            && is_made_up(self.address())
             && let Some(address) = addresses.next()
         {
             (self.runtime.address, self.runtime.is_taken_over) = (address.clone(), false);

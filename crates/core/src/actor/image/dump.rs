@@ -8,6 +8,7 @@ use decant_data::header::{fold, header, split};
 use decant_wire::{Address, Message, json::exact};
 use serde_json::value::RawValue;
 
+use super::blank::is_made_up;
 use super::restore::MISFIT;
 use super::state::{GameRunner, State};
 use crate::actor::inputs::parking::Unrun;
@@ -36,16 +37,18 @@ impl Lines {
     ) {
         let address =
             image.as_ref().ok().and_then(|(snapshot, _)| address_in(&snapshot.runtime).ok());
+        // The entries may have the true one.
+        let address = address.filter(|it| !is_made_up(it));
         if address.as_ref().is_some_and(|it| !wanted.includes(it)) {
             return;
         }
         match image.and_then(|image| dump(&image)) {
-            Ok(None) => {}
-            Ok(Some(dump)) => {
+            Ok(Some(dump)) if wanted.includes(&dump.actor) => {
                 self.text += &serde_json::to_string(&dump).expect("a dump is plain data");
                 self.text.push('\n');
                 self.actors += 1;
             }
+            Ok(_) => {}
             Err(why) => {
                 let name = address.map_or(ActorName::Id(id), ActorName::Address);
                 self.unreadable.push(format!("{name}: {why}"));
