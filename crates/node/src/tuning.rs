@@ -465,6 +465,8 @@ pub(crate) mod workers {
     pub(crate) const MOST_REGULARS: usize = 1 << 20;
     /// How many overdue turns one player may have.
     pub(crate) const OVERDUE_PER_PLAYER: usize = 4;
+    /// A new bar has reached all visits after this long. Until then the player's turns of that handler wait.
+    pub(crate) const BAR_ARRIVES_WITHIN: Duration = secs(2);
     /// A handler may have two overdue turns for each core, and this many more.
     pub(crate) const SPARE_OVERDUE_PER_HANDLER: usize = 8;
     /// Timers and the like may have this many overdue turns of a handler that has never hung.

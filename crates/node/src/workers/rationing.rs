@@ -29,7 +29,7 @@ use decant_wire::Address;
 
 use super::thread::{Call, Notes};
 use crate::tuning::workers::{
-    HANGS_TO_STOP_OTHERS, HANGS_TO_STOP_SENDER, MOST_ABANDONED_BY_ANYBODY,
+    BAR_ARRIVES_WITHIN, HANGS_TO_STOP_OTHERS, HANGS_TO_STOP_SENDER, MOST_ABANDONED_BY_ANYBODY,
     MOST_ABANDONED_BY_PLAYERS, MOST_OVERDUE_OF_OTHERS, MOST_REGULARS, OVERDUE_BEFORE_A_HANG,
     OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE, SIEGE_LASTS, SPARE_OVERDUE_PER_HANDLER,
 };
@@ -46,6 +46,9 @@ pub(super) struct Rationing {
     handlers: HashMap<Handler, Hangs>,
     /// How many turns of each player have.
     players: HashMap<String, u32>,
+    /// The new bars, and when each was decided. A visit that was planned before then knows nothing of it,
+    /// and the hung turns have left the player's ration.
+    new_bars: HashMap<(Handler, String), Instant>,
     regulars: HashSet<SubjectId>,
     /// The longest call of each handler that was overdue, and ended after all.
     longest: HashMap<Handler, Duration>,
@@ -77,7 +80,9 @@ impl Hangs {
 impl Rationing {
     /// Whether [`Self::admit`] would admit everything.
     pub(super) fn is_calm(&self) -> bool {
-        self.overdue.is_empty() && self.abandoned < MOST_ABANDONED_BY_PLAYERS
+        self.overdue.is_empty()
+            && self.new_bars.is_empty()
+            && self.abandoned < MOST_ABANDONED_BY_PLAYERS
     }
 
     /// The same, for callers that are no players.
@@ -133,6 +138,9 @@ impl Rationing {
         ration: usize,
         now: Instant,
     ) -> bool {
+        if self.new_bars.contains_key(&(handler.clone(), player.into())) {
+            return false;
+        }
         let is_besieged = self.is_besieged(handler, now);
         // A call holds up a worker until it is overdue. With a ration each, a few handlers whose calls
         // are given up in haste would hold up all workers.
@@ -203,7 +211,7 @@ impl Rationing {
     /// Counts a call that was abandoned. Returns whether its player is to be barred.
     pub(super) fn note_hang(&mut self, handler: Handler, caller: Caller, now: Instant) -> bool {
         let (players, of_senders) = Default::default();
-        let hangs = self.handlers.entry(handler).or_insert(Hangs {
+        let hangs = self.handlers.entry(handler.clone()).or_insert(Hangs {
             last: now,
             players,
             of_others: 0,
@@ -226,7 +234,16 @@ impl Rationing {
         }
         let count = self.players.entry(player.into()).or_default();
         *count += 1;
-        was_siege || *count >= HANGS_TO_BAR
+        let bars = was_siege || *count >= HANGS_TO_BAR;
+        if bars {
+            self.new_bars.insert((handler, player.into()), now);
+        }
+        bars
+    }
+
+    /// From now on the protocol alone enforces the bars that have reached all visits, so that it can lift them.
+    pub(super) fn forget_old_bars(&mut self, now: Instant) {
+        self.new_bars.retain(|_, since| now < *since + BAR_ARRIVES_WITHIN);
     }
 }
 
@@ -246,6 +263,24 @@ mod tests {
         assert_eq!(["a", "a", "a", "a"].map(|it| hang(it, start)), [false, false, true, true]);
         assert_eq!(["b", "c", "d", "e"].map(|it| hang(it, start)), [false, false, false, true]);
         assert_eq!(["f", "g"].map(|it| hang(it, start + SIEGE_LASTS)), [false, false]);
+    }
+
+    #[test]
+    fn a_player_starts_no_more_turns_of_a_handler_while_its_bar_is_on_its_way() {
+        let (mut rationing, now) = (Rationing::default(), Instant::now());
+        for _ in 0..HANGS_TO_BAR {
+            rationing.note_hang(handler("say"), Caller::Player("eve"), now);
+        }
+        let admit = |it: &Rationing| {
+            [("say", "eve"), ("step", "eve"), ("say", "ada")]
+                .map(|(name, player)| it.admit(&handler(name), Caller::Player(player), 1, now))
+        };
+        rationing.forget_old_bars(now);
+        assert_eq!(admit(&rationing), [Admission::Later, Admission::Now, Admission::Now]);
+        assert!(!rationing.is_calm());
+        rationing.forget_old_bars(now + BAR_ARRIVES_WITHIN);
+        assert_eq!(admit(&rationing), [Admission::Now; 3]);
+        assert!(rationing.is_calm());
     }
 
     #[test]

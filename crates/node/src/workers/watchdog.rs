@@ -138,7 +138,10 @@ impl Watchdog {
             if abandoned > MOST_ABANDONED {
                 return format!("over {MOST_ABANDONED} turns never ended, and each holds a thread");
             }
-            self.roster.rationing(|rationing| rationing.abandoned = abandoned);
+            self.roster.rationing(|rationing| {
+                rationing.abandoned = abandoned;
+                rationing.forget_old_bars(before);
+            });
             self.roster.hung_effects().retain(|_, (_, until)| until.is_none_or(|it| before < it));
             suspects.retain(|thread, _| threads.iter().any(|notes| notes.thread == *thread));
             self.look_at(&threads, &mut suspects, passed);
