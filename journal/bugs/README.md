@@ -706,3 +706,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An import gave a lost image up before it had the new one](a-replacing-import-gave-the-image-up-first.md)
 - [An actor that slept for lack of memory lost its last deliveries](a-crowded-out-actor-lost-its-last-deliveries.md)
 - [An export lacked an actor whose lost image had been given up by its id](an-export-lacked-an-actor-that-was-reset-by-id.md)
+- [More of a player's turns hung while its bar was on its way](turns-hung-while-a-bar-was-on-its-way.md)

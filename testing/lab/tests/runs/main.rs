@@ -140,7 +140,8 @@ fn fresh_folder(name: &str) -> PathBuf {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
     let _ = fs::remove_dir_all(&folder);
     fs::create_dir_all(&folder).unwrap();
-    folder
+    // The programs that run there name it without links.
+    folder.canonicalize().unwrap()
 }
 
 #[test]
