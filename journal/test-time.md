@@ -135,11 +135,12 @@ A whole run shared 32 cores with compilers and sweeps, at load averages of 120 t
 | `a_player_whose_leaves_hang…` | The product's: [a second wave of turns hung before the bar came](bugs/turns-hung-while-a-bar-was-on-its-way.md). The test's too. Each worker and host may begin a turn before the first is overdue, and the test left their number to the machine. With 32 cores that is 40, and its bound is 32. | The turns wait for the bar. The test's nodes have eight cores, as most of those with such a bound do. |
 | two of `machines::` in the lab | The test's, and in every run where `target` is a link. It sought its folder's name in the nodes' command lines, which have the name without links. | It resolves the links. |
 
-**Left as it is.** These need CPU time by a deadline. No stall was found in them, and neither they nor the system were changed. The whole run's own messages weren't seen, so its failures may have had other causes.
+**Left as it is.** These need CPU time by a deadline. No stall was found in them, and neither they nor the system were changed.
 
-- `two_actors_that_flood_each_other_both_finish` passed 5 times in 16 to 28 s, and failed in 2 of 3 runs that shared the cores with at least three other clusters, with under half of the letters run.
+- `two_actors_that_flood_each_other_both_finish` passed 5 times in 16 to 28 s, and failed in 2 of 3 runs that shared the cores with at least three other clusters, with under half of the letters run. The whole run had got to three quarters.
   A stream has 256 KB on its way, so its 80,000 letters need about a hundred round trips within 30 s. Letters ran throughout, but single turns of microseconds took 100 to 290 ms. The profile was flat.
-- `strangers_end_no_connection…` failed in 3 of 36 runs, all while five or more clusters shared the cores. Its drain then took 15 to 17 s, where 9 are usual and 15 allowed.
+- `strangers_end_no_connection…` failed in 3 of 36 runs, all while five or more clusters shared the cores. Its drain then took 15 to 17 s, as in the whole run, where 9 are usual and 15 allowed.
   The doors move their sockets one after another, and each then waits 7 s for handshakes. A batch that usually takes 10 to 30 ms took 200 to 450. No connection was lost.
-- `a_std_leaderboard_of_120_mb_drains` passed 4 runs of 4, in 22 to 67 s. In the three whose logs were read the drain took 8 to 19 s of its 30. No cause was found.
+- `a_std_leaderboard_of_120_mb_drains` passed 4 runs of 4, in 22 to 67 s. In the three whose logs were read the drain took 8 to 19 s of its 30. In the whole run two actors were left after 30 s. Where the time goes wasn't found.
+- `a_small_sick_node…` passed its one further run. In the whole run its drain took 57 s, and so outlasted the sickness. The node's loop ran for 2% of the time, and queued for a core for 62%.
 - `a_job_whose_part_is_lost…` passed 8 runs of 8. No cause was found.
