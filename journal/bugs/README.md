@@ -329,6 +329,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A token that no node could check kept a library from resuming](an-unchecked-token-blocked-a-resume.md)
 - [A token that the door had refused ended the session in the next drain](refused-token-ended-the-session.md)
 - [A token whose `exp` had a fraction was refused](an-expiry-with-a-fraction.md)
+- [A token without `backend` blocked a call that only a backend may make](a-lesser-token-blocked-a-backends-call.md)
 - [A token's claims reached an actor that it didn't cover](claims-reached-an-actor-beyond-their-token.md)
 - [A trade of the manual paid one side, and stranded the other's goods](a-trade-paid-one-side.md)
 - [A try ran after its repeat had got 404](a-try-ran-after-its-repeat-had-failed.md)
@@ -348,6 +349,8 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [After a migration that milder rules had admitted, a state couldn't gain a field](an-old-migration-refused-a-new-field.md)
 - [After a move, early clients were taken for away](early-clients-looked-away-after-a-move.md)
 - [After a salvage, a call with a key ran twice](a-keyed-call-ran-twice-after-a-salvage.md)
+- [After a salvage, a call with a key ran again under the other sort of token](a-call-ran-twice-under-two-tokens.md)
+- [After a salvage a job can wait for ever, or count an actor twice](a-job-waits-for-ever-after-a-salvage.md)
 - [After a salvage, a job ran twice](a-job-ran-twice-after-a-salvage.md)
 - [After a salvage, a repeating job never ran again](a-job-never-ran-again-after-a-salvage.md)
 - [After a salvage, letters of turns that weren't lost ran twice](salvage-repeats-letters.md)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant::internals::App;
 use decant::{Address, Client, EffectId, Failure, Game};
-use decant_core::api::actors::{ActorContents, ActorName, ListRequest};
+use decant_core::api::actors::{ActorContents, ActorName, ListRequest, Remedy};
 use decant_core::api::client::{Check, ClientAction, ClientEvent};
 use decant_core::api::config::{Config, Identity};
 use decant_core::api::game::Instance;
@@ -323,6 +323,14 @@ impl Driver {
             Ok(Reply::Actor(details)) => details.contents.unwrap_or_default(),
             Err(Refusal::NoSuchActor) => ActorContents::default(),
             other => panic!("{actor} can't be shown: {other:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub(crate) fn treat(&mut self, actor: &Address, remedy: Remedy) {
+        let order = Command::Treat(ActorName::Address(actor.clone()), remedy);
+        if let Err(why) = self.command(self.node.id, order) {
+            panic!("{actor} can't be treated: {why}");
         }
     }
 

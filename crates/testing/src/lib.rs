@@ -48,6 +48,7 @@ mod checked;
 mod cluster;
 mod driver;
 mod envoy;
+mod losses;
 mod player;
 mod storage;
 mod views;

@@ -12,6 +12,9 @@ use super::tuning::calls::{RECEIPTS_KEPT, SALVAGE_NOTED_EVERY};
 use crate::time::WallTime;
 
 /// The name of such an ask's `then`, whose body is a list that begins with the id. Only Decant's own actors make them.
+///
+/// From version 21 a pair may stand in the id's place: the id, and the one that another sender would give the same ask.
+/// Its receiver looks for both, and keeps the first.
 pub const ONCE: &str = "once";
 
 /// The id that these parts name.
@@ -21,11 +24,16 @@ pub fn id_of(parts: &[&[u8]]) -> u64 {
     u64::from_le_bytes(*hash.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-pub(crate) fn id_in(from: &Address, then: &Message) -> Option<u64> {
+/// The ask's own id, and its other one or else the same again.
+pub(crate) fn ids_in(from: &Address, then: &Message) -> Option<[u64; 2]> {
     let is_one = then.name == ONCE && from.kind().starts_with(Address::RESERVED);
     let body = &mut is_one.then_some(&then.body[..])?;
     rmp::decode::read_array_len(body).ok()?;
-    rmp::decode::read_int(body).ok()
+    if let Ok(id) = rmp::decode::read_int(&mut &body[..]) {
+        return Some([id, id]);
+    }
+    rmp::decode::read_array_len(body).ok()?;
+    Some([rmp::decode::read_int(body).ok()?, rmp::decode::read_int(body).ok()?])
 }
 
 /// What a repeat gets.

@@ -119,8 +119,10 @@ impl Actor for Deduplicator {
             Ok(())
         });
         inbox.untyped_answer(ONCE, |deduplicator, answer, then, cx| {
-            let (id, key): (u64, String) =
-                typed::decode_whole(then).expect("this deduplicator wrote it");
+            let with_twins = typed::decode_whole::<((u64, u64), String)>(then);
+            let (id, key) = (with_twins.map(|((id, _), key)| (id, key)))
+                .or_else(|_| typed::decode_whole(then))
+                .expect("this deduplicator wrote it");
             // After a salvage it may be the answer to a letter of a turn that is lost.
             if deduplicator
                 .receipts

@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use decant::{Actor, Client, Context, Game, Handle, Inbox, Jobs, data, message};
-use decant_core::api::jobs::{CancelJob, ListJobs, OrderJob};
+use decant::{Actor, Address, Client, Context, Game, Handle, Inbox, Jobs, data, message};
+use decant_core::api::jobs::{CancelJob, ListJobs, OrderJob, PART, Progress};
+use decant_core::api::tuning::calls::JOB_PARTS;
 use decant_testing::World;
 use serde_json::{Value, json};
 
@@ -161,5 +162,53 @@ fn a_cancel_counts_exactly_the_actors_that_have_the_message() {
         let had: u64 = (0..100).map(|it| world.state(&Player::at(it)).unwrap().queues).sum();
         assert_eq!((progress.done, had, progress.is_sending()), (reached, reached, false));
         assert_eq!((listed.len(), world.ask(&operator, ListJobs {}).unwrap().len()), (1, 0));
+    }
+}
+
+/// More than fit the windows of a job's parts.
+const PLAYERS: u64 = 1500;
+
+/// A world whose job is half done. The answers to its parts wait, and go on once time passes.
+fn with_job_under_way() -> World {
+    let Operator(mut world) = Operator::new();
+    (0..PLAYERS).for_each(|it| world.ask_as_actor(&Player::at(it), Queue(Vec::new())).unwrap());
+    order_queue(&mut world, "[1]");
+    world.allow_warnings();
+    world.set_backlogged(&Jobs::all(), true);
+    world.run_effects();
+    world.set_backlogged(&Jobs::all(), false);
+    world
+}
+
+fn progress(world: &mut World) -> Progress {
+    world.ask_as_actor(&Jobs::all(), ListJobs {}).unwrap().remove(0).progress
+}
+
+/// A part reports only what is new, so the jobs' actor can't tell that it has counted an actor before.
+#[test]
+#[should_panic(expected = "more actors than there are")]
+fn known_issue_a_job_that_is_ordered_again_after_a_reset_counts_each_actor_once() {
+    let mut world = with_job_under_way();
+    world.reset(&Jobs::all());
+    order_queue(&mut world, "[1]");
+    world.run_effects();
+    world.advance(Duration::from_secs(60));
+    let Progress { done, had_it, .. } = progress(&mut world);
+    assert!(done + had_it <= PLAYERS, "{done} and {had_it} are more actors than there are");
+}
+
+/// A part answers the roll, so it counts as sound however long it waits.
+#[test]
+#[should_panic(expected = "it still waits, after lost answers")]
+fn known_issue_a_job_ends_though_answers_to_its_parts_are_lost() {
+    for loses in [false, true] {
+        let mut world = with_job_under_way();
+        let run = &serde_json::to_value(world.state(&Jobs::all())).unwrap()["jobs"]["gift"]["run"];
+        for number in (0..JOB_PARTS).filter(|_| loses) {
+            world.lose_answers(&Address::new(PART, &format!("{run}-{number}")).unwrap());
+        }
+        world.advance(Duration::from_secs(300));
+        let cause = if loses { "lost answers" } else { "no fault" };
+        assert!(progress(&mut world).is_over(), "it still waits, after {cause}");
     }
 }

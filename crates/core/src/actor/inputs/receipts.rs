@@ -42,7 +42,7 @@ impl Receipts {
         content: &Content,
         now: WallTime,
     ) {
-        self.asks.extend(id_of(from, content).map(|id| (id, now)));
+        self.asks.extend(ids_of(from, content).map(|[id, _]| (id, now)));
     }
 
     /// An ask is forgotten as a closed stream is, unless a salvage has come in that time.
@@ -68,25 +68,25 @@ impl Setup {
     }
 }
 
-fn id_of(from: &Address, content: &Content) -> Option<u64> {
+fn ids_of(from: &Address, content: &Content) -> Option<[u64; 2]> {
     let Content::Ask { then, .. } = content else { return None };
-    once::id_in(from, then)
+    once::ids_in(from, then)
 }
 
 impl RuntimeState {
     /// Whether the input is an ask that has run before.
     pub(in crate::actor) fn is_repeat(&self, input: &Input, steady: WallTime) -> bool {
-        let id = match input {
+        let ids = match input {
             _ if self.receipts.asks.is_empty() => None,
-            Input::Letter(Letter { from, content, .. }) => id_of(from, content),
+            Input::Letter(Letter { from, content, .. }) => ids_of(from, content),
             Input::Retry(id) => match self.parking.get(*id).map(|it| &it.input) {
-                Some(Unrun::Letter { from, content }) => id_of(from, content),
+                Some(Unrun::Letter { from, content }) => ids_of(from, content),
                 _ => None,
             },
             _ => None,
         };
-        id.and_then(|id| self.receipts.asks.get(&id))
-            .is_some_and(|&ran| steady < ran + RECEIPTS_KEPT)
+        let mut runs = ids.iter().flatten().filter_map(|id| self.receipts.asks.get(id));
+        runs.any(|&ran| steady < ran + RECEIPTS_KEPT)
     }
 
     /// The receipts follow the other fields, unless there are none, as in all formats before 12.

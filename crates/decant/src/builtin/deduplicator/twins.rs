@@ -2,7 +2,8 @@
 //!
 //! They are its *twins*: one for the subject's tokens with `backend`, and one for those without. Each has its own limits
 //! and keys. So before a deduplicator makes or refuses a new call, it notes that and has its twin [`Look`] for the very
-//! same one. If both do so at once, the player's gives way.
+//! same one. If both do so at once, the player's gives way. And since a salvage can make a twin forget, the call's
+//! letter also has the id that the twin would give it, which its receiver knows if it has run.
 
 use bytes::Bytes;
 use decant_core::api::calls::{Forwarded, IdempotencyKey, Outcome, deduplicator_of};
@@ -82,9 +83,13 @@ pub(super) fn answer(twin: Asker<Look>, kept: Option<&Outcome>, cx: &mut Context
     cx.answer(twin, found);
 }
 
+fn twin_of(caller: &Client, key: &str) -> Address {
+    deduplicator_of(&caller.subject, !caller.backend, key.as_bytes())
+}
+
 impl Deduplicator {
     pub(super) fn twin_to_ask(&self, client: &Client, key: &IdempotencyKey) -> Option<Address> {
-        let twin = deduplicator_of(&client.subject, !client.backend, key.text.as_bytes());
+        let twin = twin_of(client, &key.text);
         (!self.empty_twins.contains(&twin)).then_some(twin)
     }
 
@@ -121,11 +126,11 @@ impl Deduplicator {
         }
         let (outcome, has_run) = match found {
             Ok(Found::HasRun) => (ran_for_twin(), true),
-            Ok(Found::Ended(outcome)) => {
+            Ok(Found::Ended(outcome)) if !call.is_unbound_by(&outcome, cx) => {
                 let has_run = !is_final_failure(&outcome);
                 (if call.is_backends() { outcome } else { for_a_player(outcome) }, has_run)
             }
-            Ok(Found::NotThisCall | Found::NoKeys) => match call.refusal.take() {
+            Ok(Found::Ended(_) | Found::NotThisCall | Found::NoKeys) => match call.refusal.take() {
                 Some(refusal) => (refusal, false),
                 None => match call.make(cx) {
                     Ok(()) => return,
@@ -141,9 +146,31 @@ impl Deduplicator {
 impl Unmade {
     pub(super) fn make(self, cx: &mut Context<Deduplicator>) -> Result<(), Failure> {
         let Self { key: IdempotencyKey { text, fingerprint }, to, name, letter, .. } = self;
-        let then = (id_of(cx.address(), &text, fingerprint), text);
+        let (_, caller, _) = Forwarded::open(&letter)?;
+        let [id, twins] =
+            [cx.address(), &twin_of(&caller, &text)].map(|it| id_of(it, &text, fingerprint));
         let message = decant_wire::Message { name, body: letter };
-        cx.ask_untyped(&to, message, (ONCE, &then)).map_err(try_again)
+        let asked = match cx.version.gate::<21>() {
+            Some(_) => cx.ask_untyped(&to, message, (ONCE, &((id, twins), text))),
+            None => cx.ask_untyped(&to, message, (ONCE, &(id, text))),
+        };
+        asked.map_err(try_again)
+    }
+
+    /// Whether only a backend may make this call, and the twin's outcome says no more than that a player couldn't.
+    fn is_unbound_by(&self, twins: &Outcome, cx: &Context<Deduplicator>) -> bool {
+        let is_denial = |why: &Failure| why.code == Code::Denied;
+        let is_turned_away = match twins {
+            Outcome::Answer(_) => false,
+            Outcome::Failed(why) => is_denial(why),
+            Outcome::KeyIsTaken => true,
+        };
+        is_turned_away
+            && Forwarded::open(&self.letter).is_ok_and(|(session, caller, body)| {
+                let player = Sender::Session(session, &Client::default());
+                let checked = cx.game().check(self.to.kind(), (&self.name, &body), player);
+                caller.backend && checked.is_err_and(|why| is_denial(&why))
+            })
     }
 
     fn is_backends(&self) -> bool {
