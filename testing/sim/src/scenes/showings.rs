@@ -79,6 +79,29 @@ fn a_watcher_answers_for_a_showing_of_two_players_turns_once_such_have_ended_nod
 }
 
 #[test]
+fn a_watcher_answers_for_a_barred_players_turns_once_nobodys_showings_have_ended_nodes() {
+    tell(|world| {
+        let [eve, ann] = [world.sit(SAVED)?, world.sit_and_watch(SAVED)?];
+        world.run_for(SECOND)?;
+        world.ask(eve, Deed::Nothing)?;
+        for (table, player) in TABLES.into_iter().zip([None, None, None, Some(name_of(eve))]) {
+            let abort = Abort { task: VIEW.into(), player, at: world.clocks(0, 0).wall };
+            world.land(None, abort.write(&address(table), &[]).expect("it is new"))?;
+        }
+        world.run_for(SECOND)?;
+        world.send_from(eve, Deed::Nothing)?;
+        // A stale view soon comes back by itself.
+        for _ in 0..1000 {
+            world.run_for(SECOND / 1000)?;
+            ensure!(!world.is_stale(ann.player, ann.channel), Contained, "the view is stale");
+        }
+        world.require_author(Some(ann))?;
+        world.lift_quarantines()?;
+        world.run_for(2 * SECOND)
+    });
+}
+
+#[test]
 fn a_barred_watcher_answers_for_no_showing_that_it_is_not_shown() {
     tell(|world| {
         let [eve, ann] = [world.sit(SAVED)?, world.sit(SAVED)?];

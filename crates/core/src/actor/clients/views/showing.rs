@@ -51,12 +51,11 @@ impl Actor {
         let mut author = views.author_of_showing(&self.runtime.author);
         // A bar only keeps a player from its own views. The others are still shown its turns.
         let caller = Some(author.caller()).filter(|it| setup.bar(*it, VIEW).is_none());
-        let mut may_run = logged
-            .clone()
-            .and_then(|()| run.runner.admits(address, VIEW, caller.unwrap_or(Caller::Other)));
+        let caller = caller.unwrap_or(Caller::Other);
+        let mut may_run = logged.clone().and_then(|()| run.runner.admits(address, VIEW, caller));
         if logged.is_ok()
             && may_run.is_err()
-            && author.caller() == Caller::Other
+            && caller == Caller::Other
             && let Some(watcher) = views.watcher_to_answer(setup, &self.runtime.sessions)
         {
             author = watcher;
