@@ -4,6 +4,7 @@ Each entry says how the bug showed, what caused it, how it was mended, which tes
 its entry, and among the [known issues](../../docs/known-issues.md).
 
 - [A C# client with TLS lost its connection with no fault](monos-pong-met-a-send.md)
+- [A barred player's turns made others' views stale](a-barred-players-turns-made-views-stale.md)
 - [A client that kept changing its heartbeat interval took its node's memory](changing-heartbeats-took-memory.md)
 - [A JSON client that sent a map back turned its key `None` into `Some("null")`](a-key-came-back-as-a-text.md)
 - [A JSON mirror took new bytes for a list of steps](a-json-mirror-took-bytes-for-steps.md)
@@ -558,6 +559,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Players stayed present after their door's target had died](players-stayed-present-after-their-doors-target-died.md)
 - [Players who read at once lost their channels because their node was slow](closed-for-a-slow-node.md)
 - [Process 1 lost a SIGTERM that came before the game had started its node](a-sigterm-before-main-was-lost.md)
+- [Pushes to one player slowed another's clock](anothers-pushes-slowed-a-clock.md)
 - [Quarantines took the event loop time by the square of their number](quarantines-took-quadratic-time.md)
 - [Queuing the news of many absences took quadratic time](news-of-many-absences-took-long.md)
 - [Quick nodes left a stop before a slow one had saved](quick-nodes-left-a-stop-early.md)

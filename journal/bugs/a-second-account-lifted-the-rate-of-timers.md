@@ -21,3 +21,5 @@ The share needs [the number of a player's sessions](joins-outran-the-count-of-se
 **What it costs.** A visit in which a player's timer delivers makes one look-up for each session. A room's clock runs slow while its players' timers deliver more than any of its players may be sent.
 
 **What is left.** An actor with a backend's session, or with a timer that is no player's, is only held to one whole rate of its own. Timers that are no player's are not counted. A thousand accounts that each keep to their rate are as before.
+
+**The equal parts were a mistake.** They let [one player's pushes slow another's clock](anothers-pushes-slowed-a-clock.md), so a push is now billed to whoever gets it.

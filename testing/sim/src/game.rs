@@ -139,6 +139,9 @@ pub(crate) enum Deed {
     Freeze,
     /// Starts so many effects that its host takes for queries. Only stories do this.
     Find(u16),
+    /// Sets a timer that pushes this many bytes to the asker, each second. Only stories do this.
+    Echo(usize),
+    PushTo(SessionId, usize),
 }
 
 /// An input that an actor brings on itself.
@@ -463,6 +466,18 @@ impl Actor<'_> {
             }
             (&Deed::Shout(bytes), None) => {
                 Output::Broadcast(note(&Deed::Bulk(vec![0; bytes].into())))
+            }
+            (&Deed::Echo(bytes), _) => {
+                let timer = Occasion::Timer { ms: 1000, repeats: true };
+                let push = Deed::PushTo(session.expect("a client asks for it"), bytes);
+                return self.act(&Deed::Later(timer, push.into()), id, session, turn);
+            }
+            (&Deed::PushTo(session, bytes), _) => {
+                let message = note(&Deed::Bulk(vec![0; bytes].into()));
+                match watches_presence(turn.address) {
+                    true => Output::Newest { session: Some(session), key: String::new(), message },
+                    false => Output::Push { session, message },
+                }
             }
             (Deed::Kick, Some(session)) => Output::Close { session, reason: "kicked".into() },
             (Deed::Broadcast, _) => Output::Broadcast(note(&Deed::Nothing)),

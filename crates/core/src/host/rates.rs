@@ -3,7 +3,7 @@
 //! Each gateway holds a player to its limits, but a player can use all gateways at once. Only the owner
 //! sees the sum. While a player is over a rate, its messages and joins wait at all of the node's actors.
 //! While it has too many sessions, its joins are refused, and while its quotas come to too much, its timers
-//! and effects are. What timers deliver counts against all players of their actor.
+//! and effects are. What timers deliver counts against the players who are sent it.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -73,20 +73,26 @@ impl Players {
         &self,
         cx: &Context,
         (actor, attendees): (&Actor, &[SubjectId]),
-        delivered: Delivered,
+        delivered: &Delivered,
     ) -> Duration {
         let (per_second, now) =
             (cx.config.access.player.delivered_bytes_per_second, cx.now.instant);
-        let (rate, bytes) = (Rate::per_second(per_second), delivered.for_each_of(attendees.len()));
+        let rate = Rate::per_second(per_second);
+        let bytes_of = |player| delivered.for_each_of(player, attendees);
         let held_for = actor.timers_wait_until().since(cx.clock.time());
         // Each session has a right to its share of its player's rate, whatever the others take.
-        let wait_at_one_in = |sessions: usize| {
+        let wait_at_one_in = |sessions: usize, bytes: u64| {
             let seconds = bytes as f64 * sessions as f64 / per_second as f64;
             Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX).max(held_for)
         };
         let waits = attendees.iter().map(|&player| {
+            let bytes = bytes_of(player);
             let debt = self.lot_of(cx, player).timers.take(player, bytes, rate, now);
-            if debt.is_zero() { debt } else { debt.min(wait_at_one_in(self.sessions.of(player))) }
+            if debt.is_zero() {
+                debt
+            } else {
+                debt.min(wait_at_one_in(self.sessions.of(player), bytes))
+            }
         });
         let Some(wait) = waits.min().filter(|it| !it.is_zero()) else { return Duration::ZERO };
         // A player who has only left a timer here may need it on time, and pays for that while it can.
@@ -101,7 +107,7 @@ impl Players {
         if actor.quotas().map(|it| SubjectId::of(it.0)).filter(is_absent).any(pays) {
             Duration::ZERO
         } else if actor.serves_more_than_players() {
-            wait.min(wait_at_one_in(1))
+            attendees.iter().map(|it| wait_at_one_in(1, bytes_of(*it))).fold(wait, Duration::min)
         } else {
             wait
         }
@@ -154,7 +160,7 @@ impl Rates {
                 || (report.turns > 0 && time < actor.timers_wait_until()))
         {
             let wait =
-                self.players.charge_for_timers(cx, (actor, sessions.players()), report.by_timers);
+                self.players.charge_for_timers(cx, (actor, sessions.players()), &report.by_timers);
             actor.hold_timers_until(if wait.is_zero() { WallTime::default() } else { time + wait });
         }
         for &(player, used) in &report.players {
