@@ -110,7 +110,7 @@ impl Node {
         // store, and its actors can't go on without that. So they may also crowd the others.
         let (needed, fullest) =
             if self.checkup.lacks_the_store() { (1, 1.0) } else { (cx.config.replicas, CROWDED) };
-        let refusal = Drain::refusal_unless(cx, self.hosts.summary(), needed, false);
+        let refusal = Drain::refusal_unless(cx, self.needing_room(), needed, false);
         cx.config.self_emptying
             && (has_begun || !cx.is_cordoned())
             && well_peers(cx).count() >= needed

@@ -427,7 +427,8 @@ impl Drain {
         if !cx.view.active().any(|it| takes(it.identity())) && cx.view.holding(cx.me.id).owned > 0 {
             return Some(Refusal::NoRoom(why_nobody_takes(cx)));
         }
-        room::lack(cx, (awake, lasting.to_hand_over(&cx.config)), &takes).map(Refusal::NoRoom)
+        let sleeper_bytes = lasting.to_hand_over(&cx.config);
+        room::lack(cx, (awake, sleeper_bytes), is_ordered, &takes).map(Refusal::NoRoom)
     }
 }
 

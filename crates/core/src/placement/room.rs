@@ -4,6 +4,7 @@
 
 use crate::api::config::Identity;
 use crate::api::operator::{MORE_MEMORY, Standing};
+use crate::api::tuning::memory::{LASTING_PARTS, PLANNED_PARTS};
 use crate::cluster::shares;
 use crate::cluster::view::Member;
 use crate::context::Context;
@@ -38,9 +39,11 @@ fn room_for_sleepers(cx: &Context, node: &Identity) -> u64 {
 }
 
 /// What the nodes that `takes` picks lack for this node's awake actors, or for the bytes of its sleepers.
+/// A drain that `is_ordered` can wait for more room, so it leaves some slack. Any other may fill them to their limits.
 pub(super) fn lack(
     cx: &Context,
     (awake, sleeper_bytes): (u64, u64),
+    is_ordered: bool,
     takes: &dyn Fn(&Identity) -> bool,
 ) -> Option<String> {
     if let Some((to_move, room)) = shortfall(cx, awake, |_| false, takes, |it| it.max_actors) {
@@ -48,8 +51,9 @@ pub(super) fn lack(
             "about {to_move:.0} actors must move, and there is room for {room:.0}; add a node or raise max_actors"
         ));
     }
-    let (to_move, room) =
-        shortfall(cx, sleeper_bytes, |_| false, takes, |it| room_for_sleepers(cx, it))?;
+    let parts = if is_ordered { PLANNED_PARTS } else { LASTING_PARTS };
+    let limit = |it: &Identity| (room_for_sleepers(cx, it) / PLANNED_PARTS).saturating_mul(parts);
+    let (to_move, room) = shortfall(cx, sleeper_bytes, |_| false, takes, limit)?;
     let [to_move, room] = [to_move, room].map(|it| it / f64::from(1 << 20));
     Some(format!(
         "sleepers that take about {to_move:.1} MiB of memory must move, and there is room for {room:.1}; {MORE_MEMORY}"
