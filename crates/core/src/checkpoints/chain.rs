@@ -4,6 +4,10 @@
 //! the catalog too. Every row is then in a piece or has changed since, so the objects before the first piece can go.
 //! A small catalog is one piece.
 
+use std::time::Duration;
+
+use crate::api::config::Config;
+use crate::api::tuning::memory::PARTS_FOR_A_PIECE;
 use crate::context::Context;
 use crate::object_layout::ObjectId;
 use crate::time::Instant;
@@ -53,6 +57,12 @@ impl Chain {
         let is_to_be_erased = self.changed_at >= Some(self.renewed_at)
             && cx.is_past(self.renewed_at + cx.config.erase_within / 4);
         self.is_lost || self.renewal.is_some() || is_to_be_erased
+    }
+
+    /// How long after the last cut the next is due. A deletion may need two renewals, so those must not take long.
+    pub(super) fn interval(&self, config: &Config) -> Duration {
+        let for_a_piece = self.renewal.map(|_| config.erase_within / PARTS_FOR_A_PIECE);
+        config.checkpoint_interval.min(for_a_piece.unwrap_or(Duration::MAX))
     }
 
     /// What the next object needs, given the size of its changes if it has any.

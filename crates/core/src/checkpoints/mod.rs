@@ -127,7 +127,7 @@ impl Checkpoints {
             || (host.has_seen_letters
                 && self.has_changes(cx, host)
                 && cx.is_past(self.last_cut + cx.config.session_timeout / 4))
-            || (cx.is_past(self.last_cut + cx.config.checkpoint_interval)
+            || (cx.is_past(self.last_cut + self.index.interval(&cx.config))
                 && (self.has_changes(cx, host)
                     || self.references.any_needed_from(log.checkpoint())));
         is_due && self.under_way.is_none() && log.can_cut() && !self.waits_for_writes(cx, host)

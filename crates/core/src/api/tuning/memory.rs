@@ -32,6 +32,8 @@ pub(crate) const ROWS_PER_TICK: usize = 2048;
 pub(crate) const PARTS_OF_FEW_TAGS: u64 = 16;
 /// A recovery reads so many objects of an index at once. Together they have about the least budget.
 pub(crate) const INDEXES_AT_ONCE: usize = 8;
+/// A full catalog has about 40 such pieces. Each waits one part in this many of `erase_within` at most, and so all an eighth.
+pub(crate) const PARTS_FOR_A_PIECE: u32 = 320;
 /// What a row of the catalog counts for, with its share of a checkpoint's index, and what its timer adds.
 pub(crate) const ROW_BYTES: (u64, u64) = (48, 128);
 /// How many sleepers whose timers are due may wait in line. The others stay on the agenda, which takes less memory.
