@@ -54,7 +54,7 @@ impl Actor {
         self.mailbox.take_findings(inputs);
         runtime.sessions.trim_feed();
         runtime.receipts.sweep(setup, ageing.time, ageing.steady_time);
-        runtime.refusals.sweep(setup, &joining);
+        runtime.refusals.age(setup, 1, &joining);
         runtime.letters.age_doubts(setup.sweeps_to_attach);
         if !setup.keeps_closed_streams {
             runtime.letters.age_closed(setup, 1, ageing.time);

@@ -37,9 +37,14 @@ impl Refusals {
     }
 
     /// Forgets them as late as a closed session, and not while a copy of the join waits in the mailbox.
-    pub(in crate::actor) fn sweep(&mut self, setup: &Setup, joining: &BTreeSet<SessionId>) {
+    pub(in crate::actor) fn age(
+        &mut self,
+        setup: &Setup,
+        sweeps: u32,
+        joining: &BTreeSet<SessionId>,
+    ) {
         self.0.retain(|session, refusal| {
-            refusal.age_ms += setup.ms_of(1);
+            refusal.age_ms += setup.ms_of(sweeps);
             refusal.age_ms <= setup.ms_of(setup.sweeps_to_expire) || joining.contains(session)
         });
     }

@@ -445,6 +445,10 @@ impl Visit {
                 // Without their new ages in its image, it would sleep on them for ever.
                 self.chores.snapshot |= actor.has_sessions();
             }
+            if !has_mail && !actor.runtime.refusals.is_empty() {
+                actor.runtime.refusals.age(setup, self.sweeps_slept, &actor.mailbox.joining());
+                self.chores.snapshot |= !actor.runtime.refusals.is_empty();
+            }
         }
         let has_waited = actor.end_wait(time);
         if chores.sweep && actor.halt().is_none() {
