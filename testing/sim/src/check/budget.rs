@@ -1,18 +1,22 @@
 //! A node counts its actors' memory rightly, and fetches none once its budget is used up.
 
+use decant_core::api::config::Config;
 use decant_core::api::operator::MemoryAudit;
 
 use super::{Verdict, ensure};
 
 /// Compares a node before and after one pass. Turns and moves may take it beyond its budget, but no fetch may begin then.
-/// The budget is never under the `least` that awake actors get beside the sleepers.
+/// Awake actors always get the least budget beside the sleepers, but only as far as those keep to their own limit.
 pub(crate) fn check_budget(
-    (budget, least): (u64, u64),
+    (budget, config): (u64, &Config),
     before: &MemoryAudit,
     after: &MemoryAudit,
 ) -> Verdict {
     let MemoryAudit { counted_bytes, found_bytes, sleeper_bytes, fetching, erasing } = after;
-    let budget = budget.max(least + before.sleeper_bytes.max(*sleeper_bytes));
+    // That is 5/12 of the memory, of which the configured budget is a third, and 1/48 more for kinds with few tags.
+    let limit = (config.budget_bytes / 16).saturating_mul(21);
+    let sleepers = before.sleeper_bytes.max(*sleeper_bytes).min(limit);
+    let budget = budget.max(config.least_budget_bytes() + sleepers);
     ensure!(
         counted_bytes == found_bytes,
         Contract,

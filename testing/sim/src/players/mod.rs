@@ -415,9 +415,11 @@ impl World {
             Code::Ended => true,
             // Only a story allows one session, and it counts these itself.
             Code::Limited if why.reason.contains("sessions") => config.access.player.sessions == 1,
-            // Only a story gives a node so little that its actors' rows can fill it.
+            // Only a story gives a node so little that its actors' rows can fill it, and then only new ones are refused.
             Code::Limited => {
-                config.room_for_sleepers() < 10_000 && why.reason.contains("no memory")
+                config.room_for_sleepers() < 10_000
+                    && why.reason.contains("no memory")
+                    && self.history().last_owner(&self.players.logs[index].actor).is_none()
             }
             // The judge checks in the end that so much really was unconfirmed.
             Code::TooSlow => has_small_backlogs,

@@ -121,7 +121,7 @@ impl World {
         let has_letters = !letters.is_empty();
         if let Some(before) = before {
             check_budget(
-                (process.budget_bytes, self.plan.config.least_budget_bytes()),
+                (process.budget_bytes, &self.plan.config),
                 &before,
                 &process.audit_memory(),
             )?;

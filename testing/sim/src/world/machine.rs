@@ -384,7 +384,7 @@ impl World {
         process.node.advance(now, &mut || turns.checked_sub(1).map(|left| turns = left).is_some());
         if let Some(before) = before {
             check_budget(
-                (process.budget_bytes, self.plan.config.least_budget_bytes()),
+                (process.budget_bytes, &self.plan.config),
                 &before,
                 &process.audit_memory(),
             )?;
