@@ -23,13 +23,13 @@ Memory is of three sorts, by what it takes to give it back.
 | Tags | They are dropped, and derived again from the image. | 5/12 of the memory, with the rows. |
 | Rows | Never, but by a deletion. | The same 5/12, at which no actor is created. |
 
-So a wait for memory ends once awake actors are idle and their clients have left, whatever the sleepers take. The limit and the twelfth add up to the half that the budget could reach before.
+So a wait for memory ends once awake actors are idle and their clients have left, whatever the sleepers take. [A job's parts](bugs/a-job-deadlocks-a-small-node.md) are never idle. The limit and the twelfth add up to the half that the budget could reach before.
 
 **Tags give way.** Every row passes `Storage::log_place`, whether it comes from a sleep, a move, a recovery, a restore or labelling. At the limit it gets the label of a kind without tags.
 Every build already takes that for outdated: queries say that they are incomplete, and labelling reads the image once there is room. So no format changes, and a cluster that an older build has overfilled starts.
 If rows come when tags fill the limit, sleepers that are here lose theirs. A query is incomplete for one kind, so a kind with under a sixteenth of the tags keeps its own, and the others give way.
 
-**Planned work stops earlier,** at 3/8, since shares are never quite even. An import of a new actor is refused there. So is a drain, by the estimate that `max_actors` uses: ids are hashes, so every share is as full as this node's.
+**Planned work stops earlier,** at 3/8, since shares are never quite even. An import of a new actor is refused there. So is a drain that [can wait](bugs/sleepers-held-up-a-stop.md), by the estimate that `max_actors` uses: ids are hashes, so every share is as full as this node's.
 Status gives the same estimate for the node and for its zone. A node whose tags already wait needs room only for its rows, or the release that brought the tags could never be rolled back.
 
 **An index is renewed in pieces** of a 96th of the memory, one with each checkpoint (`checkpoints/chain.rs`). An index always was a list of objects whose records are applied in order, so older builds read such a chain too.

@@ -712,3 +712,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An actor that slept for lack of memory lost its last deliveries](a-crowded-out-actor-lost-its-last-deliveries.md)
 - [An export lacked an actor whose lost image had been given up by its id](an-export-lacked-an-actor-that-was-reset-by-id.md)
 - [More of a player's turns hung while its bar was on its way](turns-hung-while-a-bar-was-on-its-way.md)
+- [A node that had to go didn't drain, since its sleepers would crowd the others](sleepers-held-up-a-stop.md)
+- [A deleted actor's tags outlasted a short `erase_within_ms`](a-slow-renewal-kept-deleted-tags.md)
+- [Refused sign-ups shut out the players of a full node](refused-joins-filled-the-budget.md)
+- [A job deadlocks a small node that has many sleepers](a-job-deadlocks-a-small-node.md)

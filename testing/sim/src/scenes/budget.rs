@@ -287,3 +287,24 @@ fn known_issue_letters_that_fill_the_budget_let_their_receivers_wake() {
         Ok(())
     });
 }
+
+/// The parts of a job are such writers. Their timers keep them in memory, and their letters pile up meanwhile.
+#[test]
+#[should_panic(expected = "no letter ran")]
+fn known_issue_writers_that_tick_and_fill_the_budget_let_their_receivers_wake() {
+    tell_with(small_budget, |world| {
+        world.grow_at_home(ordinary(0..12), |_, _| Deed::Nothing)?;
+        world.run_for(40 * SECOND)?;
+        let seat = world.sit(7)?;
+        world.ask(seat, Deed::Resize(BUDGET as u32))?;
+        world.run_for(20 * SECOND)?;
+        for second in 1..=60 {
+            let tick = Occasion::Timer { ms: second * 1000, repeats: false };
+            world.ask(seat, Deed::Later(tick, Deed::Tell(1, Deed::Nothing.into()).into()))?;
+        }
+        world.stand_up(seat)?;
+        world.run_for(60 * SECOND)?;
+        ensure!(world.count_turns(is_letter) > 0, Progress, "no letter ran");
+        Ok(())
+    });
+}

@@ -50,6 +50,21 @@ impl World {
         Ok(all.any(|it| it.contains(words)))
     }
 
+    /// Adds sleepers until an operator's drain is only just refused.
+    fn fill_beyond_a_planned_drain(&mut self) -> Verdict {
+        self.use_each(0..TAGGED / 2)?;
+        for first in (TAGGED / 2..2 * TAGGED).step_by(20) {
+            if self.status(HOME)?.warnings.iter().any(|it| it.contains("wouldn't fit")) {
+                break;
+            }
+            self.use_each(first..first + 20)?;
+        }
+        self.order_drain(HOME, Command::Drain);
+        self.run_for(SECOND)?;
+        ensure!(self.status(HOME)?.drain.is_none(), Contract, "the drain was taken");
+        Ok(())
+    }
+
     fn grow_by(&mut self, nodes: usize) -> Verdict {
         for _ in 0..nodes {
             let new = self.add_machine();
@@ -97,6 +112,37 @@ fn a_drain_whose_sleepers_would_not_fit_is_refused_and_status_warns_beforehand()
         world.grow_by(2)?;
         world.order_drain(fullest.1, Command::Drain);
         world.until_safe(fullest.1, 30 * SECOND).map(drop)
+    });
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_drains_though_its_sleepers_crowd_the_others() {
+    tell_balanced(four_nodes_nearly_full_of_tags, |world| {
+        world.fill_beyond_a_planned_drain()?;
+        world.order(HOME, Command::Stop { within_ms: 60_000 });
+        world.run_for(SECOND / 10)?;
+        world.order_drain(HOME, Command::DrainWithin { ms: 60_000 });
+        world.run_for(SECOND)?;
+        ensure!(world.status(HOME)?.drain.is_some(), Progress, "the drain was refused");
+        world.restart_by_a_drain(HOME)?;
+        world.grow_by(2)
+    });
+}
+
+#[test]
+fn a_node_without_the_store_empties_itself_though_its_sleepers_crowd_the_others() {
+    tell_balanced(four_nodes_nearly_full_of_tags, |world| {
+        world.fill_beyond_a_planned_drain()?;
+        world.place(SAVED, HOME)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.machines[HOME].no_store_until = u64::MAX;
+        world.ask(seat, Deed::Nothing)?;
+        world.run_for(90 * SECOND)?;
+        let left = world.status(HOME)?.actors;
+        ensure!(left == 0, Progress, "it has kept {left} actors");
+        world.machines[HOME].no_store_until = 0;
+        world.stand_up(seat)?;
+        world.grow_by(1)
     });
 }
 
@@ -226,6 +272,38 @@ fn a_node_that_is_full_of_sleepers_refuses_new_actors_and_serves_the_others() {
     );
 }
 
+/// Each refusal is remembered for a session timeout. Together they are many times the room for awake actors.
+#[test]
+fn refused_joins_leave_their_room_to_a_sleeper_and_are_forgotten_in_the_end() {
+    tell_with(
+        |plan| with_budget(plan, 4, 20_000),
+        |world| {
+            world.ask_and_let_sleep(SAVED, Deed::Nothing)?;
+            world.history().deed_of_joins = Some(Deed::Refuse);
+            for actor in (3..483).step_by(6) {
+                let player = world.add_player(false);
+                let seat = world.try_to_sit(player, actor)?;
+                let limit = world.now() + 20 * SECOND;
+                while world.closing_code(seat).is_none() {
+                    ensure!(world.now() < limit, Progress, "the join of {actor} has no answer");
+                    world.run_for(SECOND / 20)?;
+                }
+            }
+            world.history().deed_of_joins = None;
+            let began = world.now();
+            let seat = world.sit(SAVED)?;
+            ensure!(world.now() - began < 20 * SECOND, Progress, "the old player has waited");
+            world.stand_up(seat)?;
+            world.run_for(world.plan.config.session_timeout.as_micros() as u64 * 5 / 2)?;
+            for host in world.running() {
+                let left = world.status(host)?.tombstones;
+                ensure!(left == 0, Progress, "n{host} still has {left} tombstones");
+            }
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn a_sleeper_is_deleted_though_players_fill_the_budget() {
     tell_with(
@@ -294,6 +372,36 @@ fn no_object_of_an_index_has_much_of_a_large_catalog() {
         ensure!(largest < 3000, Contract, "an object of an index has {largest} bytes");
         ensure!(most < 200, Garbage, "the store has had {most} objects of indexes");
         Ok(())
+    });
+}
+
+#[test]
+fn an_index_of_many_pieces_loses_a_deleted_sleepers_tags_in_time() {
+    let adjust = |plan: &mut Plan| {
+        with_budget(plan, 100, BUDGET);
+        (plan.has_tags, plan.config.checkpoint_interval) = (true, Duration::from_secs(4));
+        plan.config.erase_within = plan.config.least_erase_within();
+        // The size of a piece follows from that.
+        plan.config.tuning.memory.parts_of_least_budget = 24;
+    };
+    tell_with(adjust, |world| {
+        (0..100).try_for_each(|actor| world.place(actor, HOME))?;
+        world.use_each(0..100)?;
+        let erase_within = world.plan.config.erase_within.as_micros() as u64;
+        world.run_for(erase_within)?;
+        let turn = world.find_the_sleeper()?.tags["turn"][0].parse().ok();
+        let tags = crate::queries::tags(1, turn).expect("they are within the limits");
+        let has_tags = |world: &World| {
+            let mut objects = world.objects.stored.values();
+            objects.any(|bytes| bytes.windows(tags.len()).any(|it| it == tags))
+        };
+        assert!(has_tags(world));
+        world.delete(SAVED)?;
+        world.run_for(erase_within)?;
+        ensure!(!has_tags(world), Garbage, "its tags are still in the store");
+        // The story ends with a word from all actors at once.
+        world.plan.config.budget_bytes *= 100;
+        world.lose_all_memory()
     });
 }
 

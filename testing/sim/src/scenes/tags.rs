@@ -21,7 +21,7 @@ const HOME: Host = 1;
 const MATCH: u32 = 2;
 
 impl World {
-    fn find_the_sleeper(&mut self) -> Result<Hit, Violation> {
+    pub(super) fn find_the_sleeper(&mut self) -> Result<Hit, Violation> {
         let hits = self.find_all(Query::of(CHANGED_KIND))?.unwrap_or_default();
         let hit = hits.into_iter().find(|it| it.key == address(SAVED).key());
         ensure!(hit.is_some(), Queries, "no complete answer has the sleeper");
