@@ -11,3 +11,8 @@
 **The test.** `a_salvage_reads_the_later_indexes_and_the_log_past_a_lost_one`, and two tests of gaps in `recovery/state.rs`.
 
 **The cost.** A salvage with a gap keeps a set of the actors stored since, and may read several chains.
+
+**What is left.** A tester of this fix, a model, killed all nodes a moment after some turns. The salvage dropped the turns and deletions that followed an actor's place in an index after the log's start, and only named their range.
+A log has no record of its own uploads, and its start lags by 5 s or more once the replicas have forgotten the last checkpoint. So the reading takes those actors to be in doubt, and then has them from the newest index alone.
+The log should be read from the newest stored checkpoint that it has. That was not tried: it needs a second reading of the log, and a check of that checkpoint's packs.
+`known_issue_a_salvage_keeps_the_turns_that_follow_an_index_after_the_start_of_the_log` shows it.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use decant_core::ids::NodeId;
+
 use super::stage::{SAVED, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
@@ -37,6 +39,16 @@ fn lose(world: &mut World, index: &str) {
     world.objects.stored.retain(|key, _| !(is_index(key) && key.starts_with(index)));
 }
 
+fn salvage(world: &mut World, dead: NodeId) -> Verdict {
+    world.start(1);
+    world.operator.has_salvaged = true;
+    world.wait_until("the salvage doesn't end", |world| {
+        world.order_salvage(dead);
+        let is_over = world.operator.loss.is_some() && world.all_problems()?.is_empty();
+        Ok((!is_over).then(String::new))
+    })
+}
+
 fn tell(story: impl Fn(&mut World) -> Verdict) {
     let adjust = |plan: &mut Plan| plan.config.erase_within = Duration::from_secs(3600);
     tell_with(adjust, story);
@@ -52,17 +64,50 @@ fn a_salvage_reads_the_later_indexes_and_the_log_past_a_lost_one() {
         world.stand_up(seat)?;
         world.power_off(1)?;
         lose(world, &chain[chain.len() - 2]);
-        world.start(1);
-        world.operator.has_salvaged = true;
-        world.wait_until("the salvage doesn't end", |world| {
-            world.order_salvage(dead);
-            let is_over = world.operator.loss.is_some() && world.all_problems()?.is_empty();
-            Ok((!is_over).then(String::new))
-        })?;
+        salvage(world, dead)?;
         let loss = world.operator.loss.take();
         let is_right = loss.as_ref().is_some_and(|it| it.empty.is_empty() && !it.from_store);
         ensure!(is_right, NothingLost, "it says {loss:?}");
         Ok(())
+    });
+}
+
+/// The log is trimmed seldom, so it begins before the index that has an actor anew.
+#[test]
+#[should_panic(expected = "NothingLost")]
+fn known_issue_a_salvage_keeps_the_turns_that_follow_an_index_after_the_start_of_the_log() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.erase_within = Duration::from_secs(3600);
+        plan.config.checkpoint_interval = Duration::from_secs(4);
+        // An actor that falls asleep logs its place.
+        plan.config.sleep_after = Duration::from_secs(600);
+        plan.config.tuning.log.trim_gap_per_node = Duration::from_secs(10) / plan.nodes as u32;
+    };
+    tell_with(adjust, |world| {
+        // So many actors keep the chain from being renewed.
+        let all = [SAVED, EARLY].into_iter().chain((100..).step_by(12).take(30));
+        for actors in [Vec::from_iter(all), vec![SAVED]] {
+            for actor in actors {
+                world.place(actor, 1)?;
+                let seat = world.sit_at(0, actor)?;
+                world.stand_up(seat)?;
+            }
+            world.run_for(25 * SECOND)?;
+        }
+        let (chain, dead) = (indexes(world), world.node_on(1).expect("it runs"));
+        // The log is trimmed once more, and then not for ten seconds.
+        let seat = world.sit_at(0, SAVED)?;
+        world.stand_up(seat)?;
+        world.run_for(5 * SECOND)?;
+        let seat = world.sit_at(0, EARLY)?;
+        world.run_for(5 * SECOND)?;
+        world.objects.down_until = world.now() + SECOND;
+        world.ask(seat, Deed::Nothing)?;
+        // A replica that keeps running would tell of the later checkpoint.
+        (0..5).try_for_each(|host| world.power_off(host))?;
+        lose(world, &chain[chain.len() - 1]);
+        [0, 2, 3, 4].into_iter().for_each(|host| world.start(host));
+        salvage(world, dead)
     });
 }
 
