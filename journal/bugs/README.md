@@ -716,3 +716,4 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A deleted actor's tags outlasted a short `erase_within_ms`](a-slow-renewal-kept-deleted-tags.md)
 - [Refused sign-ups shut out the players of a full node](refused-joins-filled-the-budget.md)
 - [A job deadlocks a small node that has many sleepers](a-job-deadlocks-a-small-node.md)
+- [A verdict from an unnoticed outage of etcd cost a sound node](a-verdict-outlasted-an-outage.md)

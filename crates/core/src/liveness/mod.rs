@@ -368,6 +368,10 @@ impl Liveness {
                 0 => u32::MAX,
                 ticks => ticks + 1,
             });
+            // So a verdict from before it was noticed must be reached anew.
+            if let Some(write) = watch.condemning.take_if(|_| !cx.view.reachable) {
+                cx.writes.abandon(write);
+            }
             if !watch.is_answering() {
                 cx.act(Action::CheckLink(node));
             }

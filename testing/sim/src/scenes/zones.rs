@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use decant_core::api::operator::{Command, Health};
 use decant_core::ids::{NodeId, Range};
 
-use super::stage::{SAVED, Seat, tell, tell_balanced, tell_with};
+use super::stage::{SAVED, Seat, tell, tell_balanced, tell_with, tell_with_seeds};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
@@ -536,7 +536,8 @@ fn the_first_node_of_a_zone_is_not_given_every_log() {
 /// The five keep their leases, since their replicas are among them. So they can't tell the cut from an election.
 #[test]
 fn a_short_split_that_takes_the_leader_of_etcd_along_costs_no_node() {
-    tell_with(
+    tell_with_seeds(
+        0..60,
         |plan| (plan.nodes, plan.zones) = (15, 0),
         |world| {
             world.run_for(3 * SECOND)?;
