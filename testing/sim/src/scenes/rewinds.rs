@@ -121,7 +121,7 @@ fn a_busy_match_that_has_ended_stays_empty_after_a_crash() {
         world.send_from(seat, Deed::End)?;
         world.until("the end", |world| world.closing_code(seat).is_some())?;
         world.power_off(HOME)?;
-        let seat = world.sit(MATCH)?;
+        let seat = world.sit_at(HOME + 1, MATCH)?;
         world.ask(seat, Deed::Nothing).map(drop)
     });
 }
