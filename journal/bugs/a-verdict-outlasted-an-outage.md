@@ -4,6 +4,8 @@
 
 **The cause.** A watcher that notices an outage counts the silence anew from its end, so that nodes which were cut off with etcd's leader can be heard again. One that noticed late had already begun to declare its neighbour dead. It repeated that write when etcd was back, 0.1 s before the cut healed.
 
-**The fix.** A watcher that lacks the directory stops repeating such a write, and judges anew. The story now has 60 seeds, and it was not shown on real processes.
+**The fix.** A watcher that lacks the directory stops repeating such a write, and judges anew. The story failed without that, at its first seed. It was not shown on real processes.
+
+**What is left.** The first write can land by itself, though its node gets no answer: `known_issue_no_draw_of_a_short_split_costs_a_node`. A watcher would have to hear from the directory once after the silence began, which adds a round trip to each failover.
 
 **The cost.** If a node really dies just as etcd goes out, such a watcher waits the usual timeout after the outage, as all others do.

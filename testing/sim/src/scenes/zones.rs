@@ -534,10 +534,9 @@ fn the_first_node_of_a_zone_is_not_given_every_log() {
 }
 
 /// The five keep their leases, since their replicas are among them. So they can't tell the cut from an election.
-#[test]
-fn a_short_split_that_takes_the_leader_of_etcd_along_costs_no_node() {
+fn tell_of_a_short_split(seeds: std::ops::Range<u64>) {
     tell_with_seeds(
-        0..60,
+        seeds,
         |plan| (plan.nodes, plan.zones) = (15, 0),
         |world| {
             world.run_for(3 * SECOND)?;
@@ -556,4 +555,16 @@ fn a_short_split_that_takes_the_leader_of_etcd_along_costs_no_node() {
             Ok(())
         },
     );
+}
+
+#[test]
+fn a_short_split_that_takes_the_leader_of_etcd_along_costs_no_node() {
+    tell_of_a_short_split(super::stage::seeds());
+}
+
+/// In about one draw of a hundred, the write of a watcher that has yet to notice the outage lands all the same.
+#[test]
+#[should_panic(expected = "sound nodes were declared dead")]
+fn known_issue_no_draw_of_a_short_split_costs_a_node() {
+    tell_of_a_short_split(10..2000);
 }
