@@ -249,7 +249,7 @@ fn a_directory_that_fails_under_a_claim_costs_its_players_a_moment_and_stops_no_
             world.place(KEEPER, host)?;
         }
         // A first visit after a move makes so many calls that a simulated worker may need most of the 20 ms for it.
-        seats.into_iter().try_for_each(|seat| world.ask(seat, Deed::Nothing))?;
+        world.ask(seats[1], Deed::Nothing)?;
         world.directory.slow_for_all_but = Some((4, 5 * SECOND));
         world.order_move(SAVED, 2)?;
         world.until_step("claiming")?;

@@ -87,6 +87,21 @@ fn an_actor_hears_that_a_client_has_come_back_with_a_token_that_no_longer_covers
 }
 
 #[test]
+fn an_expired_token_that_does_not_cover_an_actor_dismisses_no_session() {
+    let mut it = Cramped::with(Config::default(), true, false);
+    it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant.actors = vec!["hall/*".into()];
+    it.resume(1);
+    it.hear(News::Reattach);
+    it.hear(News::OtherClaims(crate::ids::ClaimsMark::NOBODY));
+    let is_dismissed = std::iter::from_fn(|| it.cx.poll_action()).any(|action| {
+        let Action::Send { message, .. } = action else { return false };
+        let Traffic::ToActor(envelope) = message.0 else { return false };
+        matches!(envelope.mail, Mail::Session(.., SessionMail::Dismiss { is_denied: true, .. }))
+    });
+    assert!(!is_dismissed);
+}
+
+#[test]
 fn claims_that_came_in_time_reach_their_actor_however_long_they_wait() {
     for (moves, is_renewed_again) in [(false, false), (true, false), (true, true)] {
         let mut it = Cramped::roomy();
