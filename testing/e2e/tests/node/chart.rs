@@ -92,7 +92,7 @@ fn what_a_pool_names_replaces_the_nodes_value_whole_even_if_it_is_empty() {
         Vec::from_iter(manifests.split("\n---\n").filter(|it| it.contains("kind: StatefulSet")));
     let words = |name: &str| {
         let set = sets.iter().find(|it| it.contains(&format!("{{ name: {name} }}"))).unwrap();
-        ["small", "cheap", "size"].map(|word| set.contains(word))
+        ["small", "cheap", "\"size\""].map(|word| set.contains(word))
     };
     assert_eq!(
         ["decant", "decant-pool-big"].map(words),
