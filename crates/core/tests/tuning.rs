@@ -26,6 +26,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("cold_storage/catalog.rs", &["AWAKE", "HAS_ENDED", "LIVES"]),
     ("object_layout/image.rs", &["LEDGER_OFFSET"]),
     ("object_layout/pack.rs", &["CHECKSUM_BYTES"]),
+    ("object_layout/place.rs", &["SUCCESSION"]),
     ("allocator.rs", &["SETTINGS"]),
     ("clients/thread.rs", &["SOCKET_TOKENS"]),
     (
