@@ -8,6 +8,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node. *Partly superseded.*
 - [Back-pressure](back-pressure.md): calling back whoever is turned away, a window for detours, and what is still to build.
+- [The fixes since 1c7ef61c](fixes-since-1c7ef61c.md): what they cost, what testers found, and what was not checked.
 - [Parked inputs](parked.md): what becomes of an input whose turn can't run, and a sleeper's timers.
 - [Deletion](deletion.md): which messages create an actor, and a mark that keeps one deleted.
 - [Calls, jobs and exports](calls-jobs-exports.md): building them from ordinary actors, remedies and a backup's cut.
